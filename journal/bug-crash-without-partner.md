@@ -1,4 +1,4 @@
-# K31 (open): one lost member and a crash of the other stop a shard
+# K31: one lost member and a crash of the other stop a shard
 
 **Found by.** A check of the promises; an independent test reproduced it.
 
@@ -19,3 +19,9 @@ that it is current: it is a second behind, and an image of the machine includes 
 `force-recover` loses nothing if the disk is current.
 
 **Test.** `RestartWithoutPartnerTest.diskOfCrashResumesShard`, expected to fail.
+
+## Fix in 0.4.0
+
+In a [replica group](replica-groups.md) the third member continues, or two restarted members resume from their disks
+(`RestartWithoutPartnerTest`, `ReplicaGroupTest`). One crashed disk alone still proves nothing, so the limit has moved from
+two faults to three. With `standby_count = 1` it is unchanged.

@@ -1,6 +1,6 @@
 # A post that is heard but does not work is replaced too late
 
-K51 and K52. Found by the project's own fault tests. Partly fixed.
+K51 and K52. Found by the project's own fault tests. Fixed in 0.4.0.
 
 **How it shows.** Over geostationary links, a post that only sends, or that is starved of processor time, stalls its shards for
 5.1 to 7.4 s.
@@ -44,3 +44,8 @@ the margin of a standby's replacement; see [processor overload](bug-processor-ov
 - An owner that stops receiving during its own prepare phase has defeated its standby's first ballot, and the shard stalls for up to
   5.6 s (`StallLimitTest.ownerOnlySendsDuringItsPreparePhase`, an expected failure). One fault at the end of that vote took 6.1 s. The standby
   cannot prepare as soon as the owner reports silence, because after a one-way cut that would defeat a healthy owner's vote.
+
+## Fix in 0.4.0
+
+The members of a [replica group](replica-groups.md) leave a vote to one of them and count its acceptances themselves, and
+the two survivors need no copy. The expected failure now passes, with 4.3 s. It was not measured on real posts.

@@ -33,3 +33,6 @@ against 3, and the worst takes 6.5 s, against 8.4 s. The cost is that an idle li
 lost there, its retransmission adds 1.5 s. Seed 3 shows that, and rose from 5.4 to 6.5 s.
 
 **Test.** `linkFallsToTheRateOfARadio` in `StallLimitTest` and in `LagLimitTest` are expected failures.
+
+**Replica groups.** If the post is a second standby, the owner needs a prepare phase, and the shard stalls for 4.7 to 5.1 s between geostationary
+posts. `StallLimitTest.linkFallStallsNoShardOutsideItsHome` requires 5.5 s, and is an expected failure for the 5 s.

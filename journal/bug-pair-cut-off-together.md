@@ -1,6 +1,6 @@
 # An owner and its standby that are cut off together keep their shard
 
-K35. Found by the project's own fault tests. An independent check of a record reproduced it. Open.
+K35. Found by the project's own fault tests. An independent check of a record reproduced it. Fixed in 0.4.0.
 
 **How it shows.** For the whole outage, the other posts refuse the shard's reports, and its tracks age.
 
@@ -16,3 +16,8 @@ out of one pair, and `admin force-recover` continues without the pair.
 before the cut; in the other, it does not. A new owner would continue from the same state in both, and so roll that update back in the
 first. A lease ends only the saving after the cut. Only a copy at a quorum before `saved` would close the gap. The brief defines `saved` by
 one standby, promises the 5 s for one silent post, and requires the refusal.
+
+## Fix in 0.4.0
+
+The third member of a [replica group](replica-groups.md) holds every saved update, and takes over: 2.0 s on satellite links
+(`StallLimitTest.ownerAndFirstStandbyAreCutOffTogether`). A whole group that is cut off still keeps its shard.

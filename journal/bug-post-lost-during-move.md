@@ -1,6 +1,6 @@
 # The loss of a post during a move stalls the shard for over 5 s
 
-K48 and K57. Found by the project's own fault tests. An independent check of a record reproduced K48. Partly fixed.
+K48 and K57. Found by the project's own fault tests. An independent check of a record reproduced K48. Fixed in 0.4.0.
 
 **How it shows.** On real posts, a successor that was lost while it received a shard stalled it for 7.8 s. An owner that is lost
 during its own proposal has the same effect.
@@ -27,3 +27,8 @@ changed one of the 24 cases by more than 0.15 s, and left the worst at 6.0 s, so
 5 s. The standby would have to answer the ingress itself, which was not built.
 
 **Cost.** A planned move between fast posts sends its accept requests twice. The margin is small: the worst simulated case takes 4.98 s.
+
+## Fix in 0.4.0
+
+A move of a [replica group](replica-groups.md) names only posts that hold the log, so no search follows a loss, and the
+members learn the vote without its proposer. Both expected failures now pass. The margin is small: 4.9 s at worst.

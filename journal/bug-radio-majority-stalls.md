@@ -39,3 +39,6 @@ no earlier. Omitting the repairs of control messages on a busy uplink delayed it
 **Still open.** The radios propose after 1 to 2.3 s, and their uplinks are then full for 2 s, so one retransmission exceeds the bound.
 `RadioBrigadeTest` passes with seed 2, and is an expected failure with seeds 7 to 12. One run of `radio-brigade` on real posts, with seed 90320 on 20 cores that other jobs also used,
 had three stalls. All were at the partition, and ended 5.2 to 5.4 s after it, or up to 6.5 s after the last `saved` result.
+
+**Worse with replica groups.** A lone radio now copies its log before its vote, and no longer during it. Seeds 2 and 3 of the simulated
+partition have 31 and 26 stalls of up to 9.4 s, against 4 and 1 of up to 6.6 s just before, so seed 2 is an expected failure too.

@@ -21,3 +21,9 @@ follower exists, and an owner sends a radio ten batches a second, as a radio own
 
 **Limit.** The stall grows with the states that the radio lacks. A radio that is far behind, because the load exceeds its link, still needs
 up to the 15 s, and cannot carry that load as a standby either.
+
+## Open again in 0.4.0
+
+The test takes 7.0 s with [replica groups](replica-groups.md), and is an expected failure. The copy now precedes the vote, and
+sends whole states where a replay of log entries sent differences. Half of its 75 kB are hidden facts. A copy that encodes
+each state against the receiver's would remove most of the rest.

@@ -1,6 +1,6 @@
 # Updates that a lost standby had not yet published appear late
 
-K60. Found by the project's own fault tests. Open.
+K60. Found by the project's own fault tests. Fixed in 0.4.0.
 
 **How it shows.** The last updates that a standby saved before its loss appear after 2.7 to 4.5 s.
 
@@ -18,3 +18,9 @@ attempt was undone. `lag_ms` states the delay, which the simulator's `LagIsRepor
 
 **Test.** `LogReplicationLoadTest.lossOfAPostKeepsEveryUpdateWithinTwoSeconds`, an expected failure (2.4 s). It has the bound from
 which the other test of a takeover exempts these updates.
+
+## Fix in 0.4.0
+
+In a [replica group](replica-groups.md) the first standby sends entries before they are saved, and each follower computes the
+commit from the notices. The expected failure now passes. An update whose notice was lost with its standby still waits for
+the next epoch.

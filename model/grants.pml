@@ -1,6 +1,6 @@
 /*
  * One grant: single-decree Paxos among voters that can restart with an empty disk.
- * Property: all decisions are equal. takeover.pml builds on it and treats a decision as atomic.
+ * Property: all decisions are equal. group.pml builds on it and treats a decision as atomic.
  *
  * A request that was sent once can arrive at any voter, at any later time, any number of times. A
  * proposer can act on any subset of the replies. That covers loss, delay, duplication and

@@ -6,7 +6,7 @@
  * A position is (epoch, index). An entry leads from one position to the next: a batch raises the
  * index, and an epoch start raises the epoch. The follower can get any entry and any commit that
  * exists, from any post, in any order and arbitrarily late, so it reads both from global state.
- * takeover.pml covers the choice of the log with which an epoch starts, and restarts.
+ * group.pml covers the choice of the log with which an epoch starts, and restarts.
  * A log is the set of its batches, as a bit mask.
  *
  * These variants must fail:

@@ -6,7 +6,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { ClusterFixture } from "../support/cluster-fixture";
 import { waitUntil } from "../support/console-page";
 
-const fixture = new ClusterFixture({ postCount: 5, network: "tls" });
+// With one standby, both sides of a partition of five posts can keep whole groups.
+const fixture = new ClusterFixture({ postCount: 5, network: "tls", standbyCount: 1 });
 
 beforeEach(async () => {
   await fixture.cluster.applyFault("heal");

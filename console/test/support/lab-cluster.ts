@@ -25,6 +25,8 @@ export interface LabOptions {
   network?: "tls" | "plain";
   /** Gives each post of a `network` a second bearer with this rate. */
   backupLinkKbps?: number;
+  /** The `standby_count` of a `network`. */
+  standbyCount?: number;
 }
 
 /** Real posts, each in its own process. */
@@ -36,13 +38,14 @@ export class LabCluster {
     readonly posts: { name: string; url: string; data_dir: string }[],
   ) {}
 
-  static async start({ postCount = 3, network, backupLinkKbps }: LabOptions): Promise<LabCluster> {
+  static async start(options: LabOptions): Promise<LabCluster> {
+    const { postCount = 3, network, backupLinkKbps, standbyCount = 2 } = options;
     const directory = await mkdtemp(join(tmpdir(), "trackpicture-console-"));
     if (network) {
       const scenarioPath = `${directory}.toml`;
       await writeFile(
         scenarioPath,
-        `format_version = 1\ntls = ${String(network === "tls")}\n[[posts]]\ncount = ${postCount}\nlink_kbps = 10000\n${backupLinkKbps ? `backup_link_kbps = ${backupLinkKbps}\n` : ""}`,
+        `format_version = 1\nstandby_count = ${standbyCount}\ntls = ${String(network === "tls")}\n[[posts]]\ncount = ${postCount}\nlink_kbps = 10000\n${backupLinkKbps ? `backup_link_kbps = ${backupLinkKbps}\n` : ""}`,
       );
       await runLabCommand(directory, "up", "--scenario", scenarioPath).finally(() =>
         rm(scenarioPath),

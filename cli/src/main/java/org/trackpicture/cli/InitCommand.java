@@ -71,6 +71,9 @@ final class InitCommand implements Callable<Integer> {
             + ". Keep "
             + directory.resolve("authority")
             + " secret, and back it up.");
+    spec.posts().stream()
+        .filter(post -> !post.voter())
+        .forEach(post -> System.out.println(post.name() + " does not vote."));
     if (spec.posts().stream().filter(PostSpec::voter).count() < 3) {
       System.out.println(
           "Warning: with fewer than 3 voters, the loss of one voter prevents every takeover.");

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 final class StatusCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
 
-  @Option(names = "--shards", description = "Also list every shard's owner and standby.")
+  @Option(names = "--shards", description = "Also list every shard's owner and standbys.")
   private boolean listShards;
 
   @Option(names = "--json", description = "Print the answer of GET /v1/status.")
@@ -87,14 +87,14 @@ final class StatusCommand implements Callable<Integer> {
 
   private static TextTable formatShards(JsonNode shards) {
     TextTable table =
-        new TextTable("SHARD", "HOME", "EPOCH", "OWNER", "STANDBY", "TRACKS", "REASON");
+        new TextTable("SHARD", "HOME", "EPOCH", "OWNER", "STANDBYS", "TRACKS", "REASON");
     for (JsonNode shard : shards) {
       table.addRow(
           getText(shard, "shard"),
           getText(shard, "home"),
           getText(shard, "epoch"),
           describeMember(shard, "owner"),
-          describeMember(shard, "standby"),
+          describeStandbys(shard),
           describeTrackCount(shard),
           getText(shard, "reason"));
     }
@@ -140,6 +140,16 @@ final class StatusCommand implements Callable<Integer> {
     return post.hasNonNull("build") || !post.hasNonNull("protocol_version")
         ? getText(post, "build")
         : "protocol " + getText(post, "protocol_version");
+  }
+
+  private static String describeStandbys(JsonNode shard) {
+    JsonNode second = shard.path("standbys").path(1);
+    return second.isMissingNode()
+        ? describeMember(shard, "standby")
+        : getText(shard, "standby")
+            + ","
+            + second.asText()
+            + (shard.path("standby_alive").asBoolean() ? "" : " (lost)");
   }
 
   private static String describeMember(JsonNode shard, String role) {

@@ -14,14 +14,26 @@ import org.trackpicture.core.track.TrackState;
  * @param expiryMillis age at which the owner drops a track, and at which a report is too old,
  *     unless it states a longer validity
  * @param maxTracksPerShard size at which the owner refuses new tracks as overloaded
+ * @param standbyCount the number of standbys that placement gives a shard, 1 or 2
  */
 public record ClusterSettings(
-    Precision precision, ShardMap shardMap, long expiryMillis, int maxTracksPerShard) {
+    Precision precision,
+    ShardMap shardMap,
+    long expiryMillis,
+    int maxTracksPerShard,
+    int standbyCount) {
+  public static final int DEFAULT_STANDBY_COUNT = 2;
+
   /** A stated validity keeps a track for at most 30 days. */
   public static final long MAX_VALIDITY_MILLIS = 30 * 86_400_000L;
 
   /** The permitted lead of a sensor's clock. A later report would freeze its track until then. */
   public static final long MAX_FUTURE_MILLIS = 5_000;
+
+  public ClusterSettings(
+      Precision precision, ShardMap shardMap, long expiryMillis, int maxTracksPerShard) {
+    this(precision, shardMap, expiryMillis, maxTracksPerShard, DEFAULT_STANDBY_COUNT);
+  }
 
   /** Returns whether {@code observation} is later even if its sensor's clock leads as permitted. */
   public boolean isObservedAfter(Observation observation, long clusterTimeMillis) {

@@ -50,9 +50,10 @@ public final class Eras {
   public static Grant createFenceGrant(int shard, int era) {
     return new Grant(
         shard,
-        new Pair(getFirstInstance(era), NO_INCARNATION, NO_INCARNATION),
+        getFirstInstance(era),
+        NO_INCARNATION,
+        List.of(NO_INCARNATION),
         era * GENERATIONS_PER_ERA,
-        Grant.Reason.FORCED_RECOVERY,
-        List.of());
+        Grant.Reason.FORCED_RECOVERY);
   }
 }

@@ -1,28 +1,34 @@
 package org.trackpicture.core.cluster;
 
-import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.RecordCodec;
 
 /**
- * A quorum's decision for one epoch of a shard. Epochs count from 1.
+ * A quorum's decision for one epoch of a shard. Epochs count from 1. The owner and the standbys are
+ * the <em>members</em>, and each of them holds every saved update.
  *
- * @param predecessors the earlier pairs that hold the saved updates if this epoch is never
- *     installed, newest first, back to the last epoch that the proposer knew to be installed
+ * @param standbys one or two. The first publishes the entries.
  * @param diskRecoveryCount how many of the latest generations began with a recovery from disks, and
  *     so lost no saved update
+ * @param clusterVersion see {@link ClusterVersions}
+ * @param firstStandbyOwnsBallot see {@link #getBallotOwner}
+ * @param formerHolders present only in a grant of data formats 1 to 3
  */
 public record Grant(
     int shard,
-    Pair pair,
+    int epoch,
+    Incarnation owner,
+    List<Incarnation> standbys,
     int generation,
     Reason reason,
-    List<Pair> predecessors,
-    int diskRecoveryCount) {
-  /** Precedes the count, which data formats 1 and 2 lack. It is no ordinal of a {@link Reason}. */
-  private static final int DISK_RECOVERY_COUNT_TAG = 0x7F;
+    int diskRecoveryCount,
+    int clusterVersion,
+    boolean firstStandbyOwnsBallot,
+    @Nullable FormerHolders formerHolders) {
+  public static final int MAX_STANDBY_COUNT = 2;
 
   /** Why the epoch was proposed. The lower-case names are public; ordinals are in the formats. */
   public enum Reason {
@@ -31,20 +37,32 @@ public record Grant(
     STANDBY_REPLACEMENT,
     HANDOFF,
     DISK_RECOVERY,
-    FORCED_RECOVERY;
-
-    /** Returns whether the proposer has sealed, or sends nothing more to its standby. */
-    public boolean endsSavingAtProposal() {
-      return this == TAKEOVER || this == STANDBY_REPLACEMENT;
-    }
+    FORCED_RECOVERY
   }
+
+  /**
+   * Data formats 1 to 3 named a post before it held the log. If neither member has a log of the
+   * grant's epoch, one of {@code postIds} has the saved updates, in a log of at least {@code
+   * minEpoch}.
+   */
+  public record FormerHolders(int minEpoch, List<Integer> postIds) {}
 
   public Grant {
-    predecessors = List.copyOf(predecessors);
+    if (standbys.isEmpty() || standbys.size() > MAX_STANDBY_COUNT) {
+      throw new IllegalArgumentException("standbys " + standbys + " must have 1 or 2 elements");
+    }
+    standbys = List.copyOf(standbys);
   }
 
-  public Grant(int shard, Pair pair, int generation, Reason reason, List<Pair> predecessors) {
-    this(shard, pair, generation, reason, predecessors, 0);
+  /** Creates a grant of the first cluster version, whose generation lost no update. */
+  public Grant(
+      int shard,
+      int epoch,
+      Incarnation owner,
+      List<Incarnation> standbys,
+      int generation,
+      Reason reason) {
+    this(shard, epoch, owner, standbys, generation, reason, 0, ClusterVersions.FIRST, false, null);
   }
 
   /** Returns whether a forced recovery can have lost updates of {@code earlierGeneration}. */
@@ -52,73 +70,50 @@ public record Grant(
     return earlierGeneration < generation - diskRecoveryCount;
   }
 
-  public int epoch() {
-    return pair.epoch();
-  }
-
-  public Incarnation owner() {
-    return pair.owner();
-  }
-
+  /** Returns the first standby. */
   public Incarnation standby() {
-    return pair.standby();
+    return standbys.get(0);
+  }
+
+  public Incarnation getLastStandby() {
+    return standbys.get(standbys.size() - 1);
   }
 
   /**
-   * Returns whether the proposed log has every update that earlier epochs can save. An owner stops
-   * before it hands its log to a successor.
+   * Returns the standby that owns the first ballot of the next epoch, and so needs no prepare
+   * phase. It is the last one, unless the first is a radio, whose prepare phase would be slow.
    */
-  public boolean hasFinalProposedLog() {
-    return reason.endsSavingAtProposal()
-        || (reason == Reason.HANDOFF
-            && !predecessors.isEmpty()
-            && !predecessors.get(0).owner().equals(owner()));
+  public Incarnation getBallotOwner() {
+    return firstStandbyOwnsBallot ? standby() : getLastStandby();
+  }
+
+  /** Returns the owner, followed by the standbys. */
+  public List<Incarnation> getMembers() {
+    return standbys.size() == 1
+        ? List.of(owner, standby())
+        : List.of(owner, standby(), getLastStandby());
+  }
+
+  /** Returns the post ids of {@link #getMembers}. */
+  public List<Integer> getMemberIds() {
+    return getMembers().stream().map(Incarnation::postId).toList();
   }
 
   /** Returns whether this is the grant of {@link Eras#createFenceGrant}, which has no members. */
   public boolean isFence() {
-    return pair.isFence();
+    return owner.equals(Eras.NO_INCARNATION);
   }
 
-  /** Returns the ids of the members of this epoch and of its predecessors. */
-  public BitSet getLineagePostIds() {
-    BitSet postIds = new BitSet();
-    Stream.concat(Stream.of(pair), predecessors.stream())
-        .flatMap(members -> Stream.of(members.owner(), members.standby()))
-        .forEach(member -> postIds.set(member.postId()));
-    return postIds;
-  }
-
-  /** Returns whether this decision shows that {@code other} has ended or was never decided. */
-  public boolean supersedes(Pair other) {
-    return other.epoch() <= epoch() && !other.equals(pair);
-  }
-
+  /** The prefix is shard 0 and epoch 0 in the encoding of {@link LegacyGrants}. */
   public void writeTo(ByteWriter writer) {
-    writer.writeUnsigned(shard);
-    pair.writeTo(writer);
-    writer.writeUnsigned(generation);
-    if (diskRecoveryCount > 0) {
-      writer.writeByte(DISK_RECOVERY_COUNT_TAG).writeUnsigned(diskRecoveryCount);
-    }
-    writer.writeEnum(reason).writeList(predecessors, Pair::writeTo);
+    RecordCodec.write(this, writer.writeUnsigned(0).writeUnsigned(0));
   }
 
   public static Grant readFrom(ByteReader reader) {
     int shard = reader.readUnsignedInt();
-    Pair pair = Pair.readFrom(reader);
-    int generation = reader.readUnsignedInt();
-    int diskRecoveryCount = 0;
-    if (reader.peekByte() == DISK_RECOVERY_COUNT_TAG) {
-      reader.readByte();
-      diskRecoveryCount = reader.readUnsignedInt();
-    }
-    return new Grant(
-        shard,
-        pair,
-        generation,
-        reader.readEnum(Reason.values()),
-        reader.readList(Pair::readFrom),
-        diskRecoveryCount);
+    int epoch = reader.readUnsignedInt();
+    return epoch == 0
+        ? RecordCodec.read(reader, Grant.class)
+        : LegacyGrants.readGrant(shard, epoch, reader);
   }
 }

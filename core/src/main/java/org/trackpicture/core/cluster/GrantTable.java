@@ -22,6 +22,16 @@ public final class GrantTable {
     return grants[shard];
   }
 
+  /** Returns the second standby of the first shard of {@code owner} that has one, or -1. */
+  int findSecondStandbyId(Incarnation owner) {
+    for (Grant grant : grants) {
+      if (grant != null && grant.standbys().size() > 1 && grant.owner().equals(owner)) {
+        return grant.getLastStandby().postId();
+      }
+    }
+    return -1;
+  }
+
   /** Returns the cluster time at which this post learned the grant of {@code shard}. */
   public long getLearnedAtMillis(int shard) {
     return learnedAtMillis[shard];

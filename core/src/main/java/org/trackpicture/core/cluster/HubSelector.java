@@ -43,13 +43,14 @@ final class HubSelector {
    * Returns the peers to monitor. While a fast hub tells which posts are alive, one candidate is
    * tried at a time. Without one, two groups of the peers that rank above the hubs are.
    *
+   * @param standbyId the second standby of this radio's shards, or -1
    * @param monitoredIds the previous result
    */
-  BitSet selectMonitoredPeers(int relayId, BitSet monitoredIds) {
+  BitSet selectMonitoredPeers(int relayId, int standbyId, BitSet monitoredIds) {
     IntPredicate isHub = peerId -> monitoredIds.get(peerId) && reachability.hasViewOf(peerId);
     boolean hasFastHub =
         monitoredIds.stream().filter(isHub).anyMatch(peerId -> !announcements.isRadio(peerId));
-    List<Integer> rankedIds = rankPeers(relayId);
+    List<Integer> rankedIds = rankPeers(relayId, standbyId);
     BitSet selectedIds = new BitSet();
     int responsiveCount = 0;
     boolean hasCandidate = false;
@@ -93,10 +94,11 @@ final class HubSelector {
   }
 
   /**
-   * The relay comes first, then the other fast posts, then the radios. All radios list the radios
-   * in the same order, so those that can hear each other share their hubs.
+   * The relay comes first, then the second standby, which is heard anyway, then the other fast
+   * posts, then the radios. All radios list the radios in the same order, so those that can hear
+   * each other share their hubs.
    */
-  private List<Integer> rankPeers(int relayId) {
+  private List<Integer> rankPeers(int relayId, int standbyId) {
     int postCount = localPost.getRoster().posts().size();
     List<Integer> fastIds =
         localPost.getPeerIds().stream().filter(peerId -> !announcements.isRadio(peerId)).toList();
@@ -109,8 +111,8 @@ final class HubSelector {
         Comparator.comparingInt(
             peerId ->
                 announcements.isRadio(peerId)
-                    ? postCount + peerId
-                    : Math.floorMod(firstId - peerId, postCount));
+                    ? 2 * postCount + peerId
+                    : peerId == standbyId ? 1 : 2 * Math.floorMod(firstId - peerId, postCount));
     return localPost.getPeerIds().stream().sorted(order).toList();
   }
 }

@@ -11,13 +11,15 @@ import org.trackpicture.core.wire.Signed;
  * @param overloaded see {@link SelfAssessment#isOverloaded}
  * @param delayMillis the one-way delay of its access link, or {@link #UNKNOWN_DELAY}
  * @param shardRates the known rates of the shards that it owns
+ * @param takesStreams whether its link cannot carry the logs
  */
 public record Measurements(
     boolean impaired,
     boolean overloaded,
     @Signed int delayMillis,
     int lossPercent,
-    List<ShardRate> shardRates) {
+    List<ShardRate> shardRates,
+    boolean takesStreams) {
   static final int UNKNOWN_DELAY = -1;
 
   /** The rate at which one shard saves updates. */

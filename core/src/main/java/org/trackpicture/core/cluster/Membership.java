@@ -47,7 +47,8 @@ public final class Membership implements ClusterView {
   /** Publishes {@code own} and recomputes the view. */
   public void refreshMembers(Announcement own) {
     announcements.publishAnnouncement(own, peerId -> isReachable(peerId) || links.isHeard(peerId));
-    reachability.refreshReachability(own.relayId());
+    reachability.refreshReachability(
+        own.relayId(), grants.findSecondStandbyId(localPost.getIncarnation()));
     announcements.sendGossip(
         peerId -> reachability.getForwardedPostIds(peerId, own.measurements().impaired()));
     clusterClock.refreshOffset(isRadio(getLocalPostId()), hasQuorumContact());
@@ -100,13 +101,14 @@ public final class Membership implements ClusterView {
     stability.recordEligibility(postId, false, clock.getMonotonicMillis());
   }
 
-  public Measurements getOwnMeasurements() {
+  public Measurements getOwnMeasurements(boolean takesStreams) {
     return new Measurements(
         selfAssessment.isImpaired(),
         selfAssessment.isOverloaded(),
         accessLinkMeter.getDelayMillis(),
         accessLinkMeter.getLossPercent(),
-        shardRates.getOwnRates());
+        shardRates.getOwnRates(),
+        takesStreams);
   }
 
   public ShardRates getShardRates() {

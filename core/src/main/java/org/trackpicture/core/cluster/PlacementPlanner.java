@@ -3,10 +3,14 @@ package org.trackpicture.core.cluster;
 import static org.trackpicture.core.placement.Plan.NO_POST;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +61,7 @@ public final class PlacementPlanner {
   private long noRadioQuorumAtMillis;
 
   private @Nullable ClusterState state;
-  private Plan plan = new Plan(List.of(), List.of(), Map.of());
+  private Plan plan = Plan.EMPTY;
 
   PlacementPlanner(
       Clock clock,
@@ -109,16 +113,16 @@ public final class PlacementPlanner {
         : NO_POST;
   }
 
-  /** Returns whether the planned pair of {@code shard} has lasted long enough for a move. */
+  /** Returns whether the planned group of {@code shard} has lasted long enough for a move. */
   public boolean isSettled(int shard) {
     return schedule.isMoveDue(shard, clock.getMonotonicMillis());
   }
 
   /**
-   * Returns the best standby at this moment if this post owns {@code shard} and has the relay
-   * {@code relayId}, or {@link Plan#NO_POST}.
+   * Returns the best standbys at this moment, other than {@code excludedIds}, if this post owns
+   * {@code shard} and has the relay {@code relayId}. The list is empty if no post is available.
    */
-  public int selectStandby(int shard, int relayId) {
+  public List<Integer> selectStandbys(int shard, int relayId, Set<Integer> excludedIds) {
     int localId = localPost.getPostId();
     ClusterState present = describeCluster(relayId);
     updatePlan(present);
@@ -135,22 +139,31 @@ public final class PlacementPlanner {
                 posts.get(peerId).keepsRoles()
                     && membership.getSelfAssessment().isPeerLinkOverflowing(peerId))
         .forEach(peerId -> posts.set(peerId, posts.get(peerId).withHealth(Health.IMPAIRED)));
+    excludedIds.forEach(
+        postId -> posts.set(postId, posts.get(postId).withHealth(Health.UNAVAILABLE)));
     if (plan.ownerIds().get(shard) == localId && posts.equals(present.posts())) {
-      return plan.standbyIds().get(shard);
+      return plan.getStandbyIds(shard);
     }
     List<ShardDemand> shards = new ArrayList<>(present.shards());
     ShardDemand demand = shards.get(shard);
-    int holderId = demand.standbyId();
-    int standbyId =
-        holderId == NO_POST || holderId == localId || hasMissedHeartbeats(holderId)
-            ? NO_POST
-            : holderId;
-    shards.set(
-        shard,
-        new ShardDemand(demand.homeId(), localId, standbyId, demand.updatesPerSecond(), true));
-    return PlacementPolicy.computePlan(new ClusterState(posts, shards, present.radiosAreQuorum()))
-        .standbyIds()
-        .get(shard);
+    List<Integer> groupIds = new ArrayList<>(List.of(localId));
+    IntStream.of(demand.standbyId(), demand.secondStandbyId(), demand.ownerId())
+        .filter(
+            id ->
+                id != NO_POST
+                    && id != localId
+                    && !excludedIds.contains(id)
+                    && !hasMissedHeartbeats(id))
+        .forEach(groupIds::add);
+    shards.set(shard, createDemand(demand.homeId(), groupIds, demand.updatesPerSecond(), true));
+    return PlacementPolicy.computePlan(
+            new ClusterState(
+                posts,
+                shards,
+                present.radiosAreQuorum(),
+                present.standbyCount(),
+                present.streamSubscriberIds()))
+        .getStandbyIds(shard);
   }
 
   /** A post that is cut off together with a partner is suspected only after a longer timeout. */
@@ -215,6 +228,7 @@ public final class PlacementPlanner {
   private ClusterState describeCluster(int ownRelayId) {
     Roster roster = localPost.getRoster();
     Map<String, Integer> idsByName = new HashMap<>();
+    Set<Integer> streamSubscriberIds = new HashSet<>();
     int maxDelayMillis = 0;
     for (RosterPost post : roster.posts()) {
       idsByName.put(post.name(), post.id());
@@ -222,6 +236,9 @@ public final class PlacementPlanner {
       Announcement announcement = announcements.getAnnouncement(post.id());
       if (announcement != null) {
         rates.mergeRates(post.id(), announcement.measurements().shardRates());
+        if (announcement.measurements().takesStreams()) {
+          streamSubscriberIds.add(post.id());
+        }
       }
     }
     boolean hasRadioQuorum = hasLastingRadioQuorum();
@@ -257,7 +274,8 @@ public final class PlacementPlanner {
                         shard,
                         idsByName.getOrDefault(settings.shardMap().getHomeName(shard), NO_POST)))
             .toList();
-    return new ClusterState(candidates, shards, hasRadioQuorum);
+    return new ClusterState(
+        candidates, shards, hasRadioQuorum, settings.standbyCount(), streamSubscriberIds);
   }
 
   /** The roster keeps the first rate of a post that has relocated to a radio. */
@@ -295,18 +313,31 @@ public final class PlacementPlanner {
     return peak.linkKbps();
   }
 
-  /** The only member that a pair has left is its next owner. */
+  /** A group that has lost its owner continues with its last standby as the owner. */
   private ShardDemand describeShard(int shard, int homeId) {
     Grant grant = membership.getGrant(shard);
-    int ownerId = grant == null ? NO_POST : getAvailableId(grant.owner());
-    int standbyId = grant == null ? NO_POST : getAvailableId(grant.standby());
-    if (ownerId != NO_POST && standbyId != NO_POST && expectsTakeover(ownerId, standbyId, homeId)) {
-      ownerId = NO_POST;
+    List<Incarnation> members = grant == null ? List.of() : grant.getMembers();
+    List<Integer> groupIds = new ArrayList<>();
+    members.stream()
+        .filter(member -> membership.isAlive(member) && membership.isAvailable(member.postId()))
+        .forEach(member -> groupIds.add(member.postId()));
+    if (groupIds.size() > 1
+        && groupIds.get(0) == members.get(0).postId()
+        && expectsTakeover(groupIds.get(0), groupIds.get(groupIds.size() - 1), homeId)) {
+      groupIds.remove(0);
     }
-    int rate = rates.getUpdatesPerSecond(shard);
-    return (ownerId == NO_POST) == (standbyId == NO_POST)
-        ? new ShardDemand(homeId, ownerId, standbyId, rate, false)
-        : new ShardDemand(homeId, Math.max(ownerId, standbyId), NO_POST, rate, true);
+    if (!groupIds.contains(members.isEmpty() ? NO_POST : members.get(0).postId())) {
+      Collections.rotate(groupIds, 1);
+    }
+    boolean hasLostMember = !groupIds.isEmpty() && groupIds.size() < members.size();
+    return createDemand(homeId, groupIds, rates.getUpdatesPerSecond(shard), hasLostMember);
+  }
+
+  private static ShardDemand createDemand(
+      int homeId, List<Integer> groupIds, int updatesPerSecond, boolean isOwnerFixed) {
+    IntFunction<Integer> getId = index -> index < groupIds.size() ? groupIds.get(index) : NO_POST;
+    return new ShardDemand(
+        homeId, getId.apply(0), getId.apply(1), getId.apply(2), updatesPerSecond, isOwnerFixed);
   }
 
   private boolean expectsTakeover(int ownerId, int standbyId, int homeId) {
@@ -315,12 +346,6 @@ public final class PlacementPlanner {
             || (membership.isDegraded(ownerId)
                 && ownerId != homeId
                 && !membership.isRadio(standbyId)));
-  }
-
-  private int getAvailableId(Incarnation member) {
-    return membership.isAlive(member) && membership.isAvailable(member.postId())
-        ? member.postId()
-        : NO_POST;
   }
 
   private Health getHealth(int postId) {

@@ -110,8 +110,8 @@ public final class Reachability {
             peerId -> links.getLastHeardMillis(peerId) >= sinceMillis, beacon -> new BitSet()));
   }
 
-  public void refreshReachability(int relayId) {
-    updateMonitoring(relayId);
+  public void refreshReachability(int relayId, int secondStandbyId) {
+    updateMonitoring(relayId, secondStandbyId);
     heardNeighbours = new BitSet();
     for (int peerId : localPost.getPeerIds()) {
       if (isNeighbour(peerId) && isResponsive(peerId)) {
@@ -164,14 +164,14 @@ public final class Reachability {
     return relayId >= 0 && relayId != localPost.getPostId() && beacon.oneHop().get(relayId);
   }
 
-  private void updateMonitoring(int relayId) {
+  private void updateMonitoring(int relayId, int secondStandbyId) {
     BitSet selected = new BitSet();
     if (!announcements.isRadio(localPost.getPostId())) {
       localPost.getPeerIds().stream()
           .filter(peerId -> !announcements.isRadio(peerId))
           .forEach(selected::set);
     } else {
-      selected.or(hubSelector.selectMonitoredPeers(relayId, monitored));
+      selected.or(hubSelector.selectMonitoredPeers(relayId, secondStandbyId, monitored));
     }
     for (int peerId : localPost.getPeerIds()) {
       if (selected.get(peerId) != monitored.get(peerId)) {

@@ -155,7 +155,7 @@ public final class SelfAssessment {
   }
 
   /** Returns whether inputs have waited lately. That precedes an impairment by about a second. */
-  boolean isOverloaded() {
+  public boolean isOverloaded() {
     return longPollTimesMillis.size() >= SHARED_OVERLOAD_COUNT;
   }
 

@@ -4,7 +4,9 @@ import java.util.Comparator;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.wire.ByteReader;
 
-/** A Paxos ballot. Round 0 belongs to the previous epoch's standby and needs no prepare phase. */
+/**
+ * A Paxos ballot. Round 0 belongs to one standby of the previous epoch and needs no prepare phase.
+ */
 record Ballot(int round, Incarnation proposer) implements Comparable<Ballot> {
   private static final Comparator<Ballot> ORDER =
       Comparator.comparingInt(Ballot::round)

@@ -40,6 +40,7 @@ public final class Consensus {
   private final Learner learner;
   private final Voter voter;
   private final VoterLog voterLog;
+  private final AcceptanceCounter acceptanceCounter;
   private final Proposer proposer;
   private final StateMerge stateMerge;
   private final DecisionRouter router;
@@ -76,7 +77,10 @@ public final class Consensus {
     voterLog = factory.getVoterLog();
     router = factory.createDecisionRouter();
     learner = factory.createLearner(decisionListener.andThen(this::onDecision));
-    voter = factory.createVoter(learner, acceptanceListener);
+    acceptanceCounter = factory.createAcceptanceCounter(learner);
+    voter =
+        factory.createVoter(
+            learner, acceptanceListener.andThen(acceptanceCounter::onLocalAcceptance));
     proposer = factory.createProposer(learner, router);
     stateMerge = factory.createStateMerge(learner, voter, this::onActivation);
     rosterSurvey = factory.createRosterSurvey(learner, voter);
@@ -233,6 +237,7 @@ public final class Consensus {
       if (localPost.isActive()
           && decision.register() != Decree.ROSTER_REGISTER
           && decision.toGrant().owner().postId() == radioId
+          && decision.toGrant().standbys().size() == 1
           && decision.toGrant().standby().postId() != localPost.getPostId()) {
         proposer.prepareInstance(decision.register(), decision.instance() + 1);
       }
@@ -252,6 +257,7 @@ public final class Consensus {
     }
     proposer.runDueTasks();
     voterLog.runDueTasks(this::encodeState);
+    acceptanceCounter.sendAcceptances(voter);
   }
 
   public void restoreRecord(RecordType type, ByteReader reader) {

@@ -65,6 +65,10 @@ public final class ConsensusFactory {
     return new Learner(clock, settings, messenger, recordLog, localPost, decisionListener);
   }
 
+  AcceptanceCounter createAcceptanceCounter(Learner learner) {
+    return new AcceptanceCounter(messenger, voterLog, localPost, membership, learner);
+  }
+
   Proposer createProposer(Learner learner, DecisionRouter router) {
     return new Proposer(clock, random, links, messenger, localPost, membership, learner, router);
   }

@@ -43,9 +43,10 @@ final class DecisionRouter {
       broadcastRadioPair(decision);
       return;
     }
-    BitSet directIds = decision.toGrant().getLineagePostIds();
+    BitSet directIds = new BitSet();
+    decision.toGrant().getMemberIds().forEach(directIds::set);
     if (previous != null) {
-      directIds.or(previous.toGrant().getLineagePostIds());
+      previous.toGrant().getMemberIds().forEach(directIds::set);
     }
     OptionalInt delegateId = findDelegate();
     delegateId.ifPresent(directIds::set);
@@ -85,7 +86,7 @@ final class DecisionRouter {
   private void broadcastRadioPair(Decree decision) {
     Grant grant = decision.toGrant();
     for (int peerId : localPost.getPeerIds()) {
-      if (peerId == grant.owner().postId() || peerId == grant.standby().postId()) {
+      if (grant.getMemberIds().contains(peerId)) {
         messenger.sendToMember(peerId, decision);
       } else {
         messenger.sendDeferredMessage(peerId, decision);

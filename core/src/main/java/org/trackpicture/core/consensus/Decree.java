@@ -35,10 +35,6 @@ public record Decree(int register, int instance, byte[] value) implements Messag
     return new Decree(ROSTER_REGISTER, roster.version(), writer.toByteArray());
   }
 
-  public Decree withInstance(int otherInstance) {
-    return new Decree(register, otherInstance, value);
-  }
-
   /** Returns the decision once this decree is chosen. A grant can skip the next instances. */
   Decree toDecision() {
     return register == ROSTER_REGISTER ? this : new Decree(register, toGrant().epoch(), value);

@@ -1,6 +1,7 @@
 package org.trackpicture.core.consensus;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Reachability;
 import org.trackpicture.core.cluster.Roster;
@@ -193,7 +195,7 @@ final class Learner {
   private boolean isAheadOfRoster(Decree decree) {
     Roster roster = localPost.getRoster();
     return decree.register() != Decree.ROSTER_REGISTER
-        && (decree.toGrant().getLineagePostIds().length() > roster.posts().size()
+        && (Collections.max(decree.toGrant().getMemberIds()) >= roster.posts().size()
             || Eras.getEra(decree.instance()) > Eras.getEra(roster.version()));
   }
 
@@ -202,7 +204,9 @@ final class Learner {
     if (decree.register() != Decree.ROSTER_REGISTER) {
       Grant grant = decree.toGrant();
       pairHashes[decree.register()] =
-          Hashes.combineHashes(grant.owner().number(), grant.standby().number());
+          grant.getMembers().stream()
+              .mapToLong(Incarnation::number)
+              .reduce(0, Hashes::combineHashes);
     } else {
       rosterHash = Hashes.mixBits(Arrays.hashCode(decree.value()));
     }

@@ -168,17 +168,6 @@ public final class Proposer {
   }
 
   /**
-   * Starts a prepare phase that outranks the round after {@code foreignRound} and this post's last
-   * one.
-   */
-  public void prepareAboveNextRound(int register, int instance, int foreignRound) {
-    Attempt attempt = resumeAttempt(register, instance);
-    attempt.highestRound = Math.max(attempt.highestRound, foreignRound) + 1;
-    attempt.phase = Phase.BACKING_OFF;
-    attempt.dueMillis = clock.getMonotonicMillis();
-  }
-
-  /**
    * Sends another proposer's accept {@code request} again, unless this post has an attempt of its
    * own. For the voters it is a duplicate, so it needs no prepare phase and defeats no ballot.
    */

@@ -2,10 +2,8 @@ package org.trackpicture.core.facts;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.trackpicture.core.facts.ShardRecord.CollectedId;
 import org.trackpicture.core.facts.ShardRecord.Effect;
@@ -88,24 +86,6 @@ public final class ShardRecords {
         .map(Floors.class::cast)
         .findAny()
         .orElse(MemberState.NO_FLOORS);
-  }
-
-  /** Returns the records that turn {@code base}, an earlier snapshot, into {@code snapshot}. */
-  public static List<ShardRecord> subtractRecords(
-      List<ShardRecord> snapshot, List<ShardRecord> base) {
-    Set<ShardRecord> obsoleteRecords = new HashSet<>(base);
-    List<ShardRecord> newRecords = new ArrayList<>(snapshot);
-    newRecords.removeIf(obsoleteRecords::remove);
-    List<ShardRecord> changes = new ArrayList<>();
-    for (ShardRecord record : base) {
-      if (record instanceof HiddenFacts hidden && obsoleteRecords.contains(record)) {
-        changes.add(new HiddenFacts(hidden.trackId(), null));
-      } else if (record instanceof Floors && obsoleteRecords.contains(record)) {
-        changes.add(MemberState.NO_FLOORS);
-      }
-    }
-    changes.addAll(newRecords);
-    return changes;
   }
 
   public static ByteWriter writeRecords(List<ShardRecord> records, ByteWriter writer) {

@@ -129,7 +129,8 @@ public final class RecordLog {
     long nowMillis = clock.getMonotonicMillis();
     // The limit on a sample keeps one pause of the process from marking the disk as slow.
     long syncMillis = Math.min(nowMillis - lastProgressMillis, 2 * SLOW_SYNC_MILLIS);
-    meanSyncMillis += (syncMillis - meanSyncMillis) / 4;
+    // A slow disk with a few fast syncs must not recover, because its roles would return.
+    meanSyncMillis += (syncMillis - meanSyncMillis) / (isSlow ? 8 : 4);
     isSlow = meanSyncMillis > (isSlow ? SLOW_SYNC_MILLIS / 3 : SLOW_SYNC_MILLIS);
     syncedSequence = Math.max(syncedSequence, sequence);
     lastProgressMillis = nowMillis;

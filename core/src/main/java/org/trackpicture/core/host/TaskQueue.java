@@ -41,22 +41,6 @@ public final class TaskQueue {
     steps.addFirst(() -> startTask(computation, onResult));
   }
 
-  /**
-   * Delays all steps, including those of {@link #addNextTask}, until {@code scheduler} runs its
-   * argument.
-   */
-  public void addNextWait(Consumer<Runnable> scheduler) {
-    steps.addFirst(
-        () -> {
-          isComputing = true;
-          scheduler.accept(
-              () -> {
-                isComputing = false;
-                runSteps();
-              });
-        });
-  }
-
   /** Runs {@code action} on the protocol thread, at once if the queue is idle. */
   public void addAction(Runnable action) {
     if (!isCancelled) {

@@ -22,9 +22,12 @@ final class Batch {
    * @param isRetry whether the radio for which this post forwards has sent an earlier copy
    */
   record Terms(String clientId, long timeoutMillis, boolean allowsProxy, int tag, boolean isRetry) {
-    /** Two batches of one shard can hold identical reports, and only one of those is saved. */
+    /**
+     * Two batches of one shard can hold identical reports, and only one of those is saved. The
+     * parts of a forwarded batch keep its tag, because another copy can reach the owner whole.
+     */
     Terms withNextTag() {
-      return new Terms(clientId, timeoutMillis, allowsProxy, tag + 1, isRetry);
+      return new Terms(clientId, timeoutMillis, allowsProxy, allowsProxy ? tag + 1 : tag, isRetry);
     }
   }
 

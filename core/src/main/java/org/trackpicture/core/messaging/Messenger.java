@@ -38,12 +38,6 @@ public final class Messenger {
   private static final MessageType[] TYPES = MessageType.values();
   private static final int CHANNEL_COUNT = Channel.values().length;
 
-  /** A quarter of what resets a session, and twice what a link can have in flight. */
-  private static final int MAX_BULK_QUEUE_BYTES = 8 << 20;
-
-  private record BulkSender(int peerId, Runnable action) {}
-
-  private final List<BulkSender> waitingSenders = new ArrayList<>();
   private final int localPostId;
   private final IntPredicate isMember;
   private final Links links;
@@ -95,21 +89,6 @@ public final class Messenger {
    */
   public void sendDeferredMessage(int receiverId, Message message) {
     queueMessage(receiverId, message, Channel.REQUEST);
-  }
-
-  /** Runs {@code action} once the log channel to {@code peerId} has room for more bulk data. */
-  public void runWhenWritable(int peerId, Runnable action) {
-    if (isWritable(peerId)) {
-      action.run();
-    } else {
-      waitingSenders.add(new BulkSender(peerId, action));
-    }
-  }
-
-  private boolean isWritable(int peerId) {
-    return peerId == localPostId
-        || !isMember.test(peerId)
-        || links.getQueuedBytes(peerId, Channel.LOG) < MAX_BULK_QUEUE_BYTES;
   }
 
   /** See {@link Links#trySendOneWayMessage}. */
@@ -177,10 +156,5 @@ public final class Messenger {
       outbox.buffer = new ByteWriter();
     }
     nonEmptyOutboxes.clear();
-    if (!waitingSenders.isEmpty()) {
-      List<BulkSender> senders = List.copyOf(waitingSenders);
-      waitingSenders.clear();
-      senders.forEach(sender -> runWhenWritable(sender.peerId(), sender.action()));
-    }
   }
 }

@@ -2,9 +2,8 @@ package org.trackpicture.core.ownership;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.wire.ByteReader;
@@ -50,17 +49,11 @@ public final class CleanStops {
     }
   }
 
-  /** Returns the epochs of {@code lineage} whose member at {@code localPostId} stopped cleanly. */
-  List<Integer> findEpochs(List<Pair> lineage, int localPostId) {
-    return lineage.stream()
-        .filter(
-            pair ->
-                Stream.of(pair.owner(), pair.standby())
-                    .anyMatch(
-                        member ->
-                            member.postId() == localPostId
-                                && incarnationNumbers.contains(member.number())))
-        .map(Pair::epoch)
-        .toList();
+  /** Returns whether the member of {@code grant} at {@code localPostId} has stopped cleanly. */
+  boolean includesMember(Grant grant, int localPostId) {
+    return grant.getMembers().stream()
+        .anyMatch(
+            member ->
+                member.postId() == localPostId && incarnationNumbers.contains(member.number()));
   }
 }

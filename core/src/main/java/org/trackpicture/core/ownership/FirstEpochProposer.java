@@ -1,10 +1,10 @@
 package org.trackpicture.core.ownership;
 
 import java.util.List;
+import java.util.Set;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.Pair;
 
 /** Proposes the first epoch of the shards that a new cluster places at this post. */
 final class FirstEpochProposer {
@@ -32,18 +32,14 @@ final class FirstEpochProposer {
             && !localPost.getPeerIds().stream().allMatch(membership::isAvailable))) {
       return;
     }
-    // Epoch 0 ends a lineage in which nothing was saved yet.
-    List<Pair> origin =
-        List.of(new Pair(0, localPost.getIncarnation(), localPost.getIncarnation()));
     for (ShardMember member : members) {
       if (member.getGrant() == null
           && !member.hasProposed()
           && placement.selectFirstOwner(member.getShard()) == localPost.getPostId()) {
-        member.proposeOwnership(
+        member.proposeNewLog(
             new ShardLog(),
-            placement.selectStandby(member.getShard()),
-            Grant.Reason.BOOTSTRAP,
-            origin);
+            placement.selectStandbys(member.getShard(), Set.of()),
+            Grant.Reason.BOOTSTRAP);
       }
     }
   }

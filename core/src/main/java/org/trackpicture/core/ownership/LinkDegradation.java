@@ -69,7 +69,7 @@ final class LinkDegradation {
     IntStream.range(0, settings.getShardCount())
         .mapToObj(membership::getGrant)
         .filter(grant -> grant != null && isKept(grant))
-        .forEach(grant -> keptIds.set(grant.standby().postId()));
+        .forEach(grant -> grant.getMemberIds().forEach(keptIds::set));
     membership.getPeerIds().stream()
         .filter(peerId -> !keptIds.get(peerId))
         .forEach(links::resetSession);

@@ -1,9 +1,6 @@
 package org.trackpicture.core.ownership;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.trackpicture.core.codec.TrackDecoder;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.facts.ShardRecord;
@@ -22,30 +19,6 @@ public record LogBatch(
     List<TrackState> states,
     List<ShardRecord> records,
     List<String> collectedIds) {
-
-  /**
-   * Returns the changes that turn {@code base}, an earlier snapshot of the same log, into this one.
-   */
-  LogBatch subtractSnapshot(LogBatch base) {
-    if (base.index == index) {
-      return new LogBatch(index, versionFloor, List.of(), List.of(), List.of());
-    }
-    Map<String, TrackState> baseStatesById = new LinkedHashMap<>();
-    base.states.forEach(state -> baseStatesById.put(state.id(), state));
-    List<TrackState> changedStates = new ArrayList<>();
-    for (TrackState state : states) {
-      if (!state.equals(baseStatesById.remove(state.id()))) {
-        changedStates.add(state);
-      }
-    }
-
-    return new LogBatch(
-        index,
-        versionFloor,
-        changedStates,
-        ShardRecords.subtractRecords(records, base.records),
-        List.copyOf(baseStatesById.keySet()));
-  }
 
   /** Returns this snapshot without its two large tables, for a copy for which saving waits. */
   LogBatch withoutTables() {

@@ -5,17 +5,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.ownership.ShardMessages.Acknowledgement;
+import org.trackpicture.core.ownership.CommitTracker.Commit;
 import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.replication.log.LogReplication;
 import org.trackpicture.core.track.ObservationHistory;
@@ -26,11 +28,11 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
 /**
- * A shard's owner: sequences requests, syncs them, sends them to the standby, and answers once the
- * standby has saved them. One instance spans consecutive epochs with the same owner.
+ * A shard's owner: sequences requests, syncs them, sends them to the standbys, and answers once all
+ * of them have given notice. One instance spans consecutive epochs with the same owner.
  */
 final class OwnerRole {
-  /** The unsaved backlog may hold about one second of the slower link of the pair. */
+  /** The unsaved backlog may hold about one second of the slowest link of the group. */
   private static final int UNSAVED_UPDATES_PER_KBPS = 8;
 
   /** A replacement takes three round trips. A follower gets that backlog as small log entries. */
@@ -55,10 +57,12 @@ final class OwnerRole {
   private final Interval expiryInterval = new Interval();
   private final Sequencer sequencer;
   private Grant grant;
-  private StandbyStream stream;
+  private @Nullable StandbyStream stream;
+  private @Nullable CommitTracker commits;
+  private @Nullable CandidateCopies copies;
   private List<Integer> unflushedTags = new ArrayList<>();
   private long backlogStartIndex;
-  private @Nullable Acknowledgement lastAcknowledgement;
+  private @Nullable Commit lastCommit;
   private long stoppedAtMillis;
   private boolean isReplacingStandby;
   private boolean isExpiryComplete = true;
@@ -71,8 +75,7 @@ final class OwnerRole {
       LogReplication logs,
       ObservationHistory history,
       StoredLog storedLog,
-      Grant grant,
-      StandbyStream stream) {
+      Grant grant) {
     this.clock = clock;
     this.settings = settings;
     this.links = links;
@@ -90,25 +93,37 @@ final class OwnerRole {
             history);
 
     backlogStartIndex = storedLog.getLog().getIndex();
-    startEpoch(grant, stream);
+    this.grant = grant;
   }
 
-  /** Installs the log, which the caller has stored for {@code newGrant}, at the new standby. */
-  void startEpoch(Grant newGrant, StandbyStream newStream) {
+  /**
+   * Starts sequencing in the epoch of {@code newGrant}, for which the caller has stored the log.
+   */
+  void startEpoch(
+      Grant newGrant,
+      StandbyStream newStream,
+      CommitTracker newCommits,
+      CandidateCopies newCopies) {
     grant = newGrant;
     stream = newStream;
+    commits = newCommits;
+    copies = newCopies;
     sequencer.setEpoch(grant.epoch());
     sequencer.resendTables();
     stoppedAtMillis = 0;
-    stream.sendInstall(storedLog.getLog());
+  }
+
+  void endEpoch() {
+    flushChanges();
+    getStream().endEpoch();
   }
 
   StandbyStream getStream() {
-    return stream;
+    return Objects.requireNonNull(stream);
   }
 
   boolean isInstalled() {
-    return lastAcknowledgement != null && lastAcknowledgement.epoch() == grant.epoch();
+    return lastCommit != null && lastCommit.position().epoch() == grant.epoch();
   }
 
   boolean isStopped() {
@@ -119,21 +134,35 @@ final class OwnerRole {
     return !pendingResults.isEmpty();
   }
 
-  /** Returns for how long the oldest result has waited for the standby, or 0. */
-  long getResultWaitMillis() {
+  /** Returns for how long the oldest result has waited for the notice of {@code standby}, or 0. */
+  long getNoticeWaitMillis(Incarnation standby) {
     return pendingResults.isEmpty()
+            || !isInstalled()
+            || Objects.requireNonNull(commits).getNoticedIndex(standby)
+                >= pendingResults.getFirst().index()
         ? 0
         : clock.getMonotonicMillis() - pendingResults.getFirst().sequencedAtMillis();
+  }
+
+  /** Returns the round trip to the most distant standby. */
+  long getRoundTripMillis() {
+    return grant.standbys().stream()
+        .mapToLong(standby -> links.getRoundTripMillis(standby.postId()))
+        .max()
+        .orElseThrow();
   }
 
   long getStoppedAtMillis() {
     return stoppedAtMillis;
   }
 
-  /** Sends the standby no further update, so those are saved only in the next epoch. */
-  void detachStandby() {
-    isReplacingStandby = true;
-    stream.detachStandby();
+  /** While a standby is replaced, the owner keeps sequencing, with a larger backlog. */
+  void setReplacingStandby(boolean isReplacingStandby) {
+    this.isReplacingStandby = isReplacingStandby || (this.isReplacingStandby && !isInstalled());
+  }
+
+  boolean isReplacingStandby() {
+    return isReplacingStandby;
   }
 
   /** Sequences nothing more in this epoch. */
@@ -167,6 +196,7 @@ final class OwnerRole {
   }
 
   void runDueTasks(long nowMillis) {
+    getStream().runDueTasks();
     if (sequencer.hasChanges() && flushInterval.isDue(nowMillis, getBatchMillis())) {
       flushChanges();
     }
@@ -184,23 +214,14 @@ final class OwnerRole {
     }
   }
 
-  /** A replaced standby's late acknowledgement still counts: both disks hold those updates. */
-  void onAcknowledgement(Acknowledgement acknowledgement) {
-    if (acknowledgement.epoch() >= firstEpoch
-        && (lastAcknowledgement == null
-            || (acknowledgement.epoch() >= lastAcknowledgement.epoch()
-                && acknowledgement.index() >= lastAcknowledgement.index()))) {
-      if (!isInstalled() && acknowledgement.epoch() == grant.epoch()) {
-        isReplacingStandby = false;
-        stream.onInstalled();
-      }
-      lastAcknowledgement = acknowledgement;
-      backlogStartIndex = acknowledgement.index();
-      storedLog
-          .getRecentUpdates()
-          .markSaved(acknowledgement.index(), acknowledgement.savedAtMillis());
-      logs.commitEntries(
-          grant.shard(), new LogPosition(acknowledgement.epoch(), acknowledgement.index()));
+  /** A late commit of one of this owner's earlier epochs still counts. */
+  void onCommit(Commit commit) {
+    LogPosition position = commit.position();
+    if (position.epoch() >= firstEpoch
+        && position.epoch() <= grant.epoch()
+        && (lastCommit == null || position.isAfter(lastCommit.position()))) {
+      lastCommit = commit;
+      backlogStartIndex = position.index();
       releaseResults();
     }
   }
@@ -216,10 +237,10 @@ final class OwnerRole {
   }
 
   private void releaseResults() {
-    Acknowledgement saved = lastAcknowledgement;
+    Commit saved = lastCommit;
     while (saved != null
         && !pendingResults.isEmpty()
-        && pendingResults.getFirst().index() <= saved.index()) {
+        && pendingResults.getFirst().index() <= saved.position().index()) {
       PendingResults pending = pendingResults.removeFirst();
       pending
           .results()
@@ -275,7 +296,12 @@ final class OwnerRole {
       List<TrackState> replacedStates = sequencer.getReplacedStates();
       LogBatch batch = sequencer.takeBatch();
       storedLog.storeBatch(batch, replacedStates, unflushedTags);
-      stream.sendBatch(batch, unflushedTags);
+      getStream()
+          .sendBatch(
+              batch,
+              unflushedTags,
+              Objects.requireNonNull(copies).getGateIds(),
+              Objects.requireNonNull(commits).getCommitIndex());
       unflushedTags = new ArrayList<>();
     }
   }
@@ -308,11 +334,15 @@ final class OwnerRole {
   }
 
   private long getUnsavedLimit() {
-    long linkKbps = getPathKbps(grant.standby().postId());
+    long linkKbps =
+        Math.min(
+            getPathKbps(grant.standby().postId()), getPathKbps(grant.getLastStandby().postId()));
     return Math.min(
         MAX_UNSAVED_UPDATE_COUNT,
         linkKbps
-            * (isReplacingStandby && logs.isFollower(grant.standby().postId()) && logs.isFollowing()
+            * ((isReplacingStandby || !Objects.requireNonNull(copies).isEmpty())
+                    && logs.isFollower(grant.standby().postId())
+                    && logs.isFollowing()
                 ? REPLACEMENT_UPDATES_PER_KBPS
                 : UNSAVED_UPDATES_PER_KBPS));
   }

@@ -31,7 +31,7 @@ public final class Ownership {
   private final OwnershipFactory factory;
   private final LostUpdateResubmitter lostUpdateResubmitter;
   private final List<ShardMember> members = new ArrayList<>();
-  private final Map<Integer, Succession> successionsByShard = new TreeMap<>();
+  private final Map<Integer, Reconfiguration> reconfigurationsByShard = new TreeMap<>();
   private final Interval partnerCheckInterval = new Interval();
   private final Interval placementCheckInterval = new Interval();
   private final RoleConfirmation roleConfirmation;
@@ -62,9 +62,10 @@ public final class Ownership {
 
   public void onGrant(Grant grant) {
     ShardMember member = members.get(grant.shard());
-    successionsByShard.put(grant.shard(), factory.createSuccession(member, grant));
+
     lostUpdateResubmitter.onGrant(grant, member.getStoredLog().getLog());
     member.onGrant(grant);
+    reconfigurationsByShard.put(grant.shard(), factory.createReconfiguration(member, grant));
     roleConfirmation.onGrant(grant);
     updatePartners();
   }
@@ -72,9 +73,6 @@ public final class Ownership {
   private void updatePartners() {
     BitSet partnerIds = new BitSet();
     members.forEach(member -> member.addMonitoredIds(partnerIds));
-    successionsByShard
-        .values()
-        .forEach(succession -> succession.getHandoff().addMonitoredIds(partnerIds));
     partnerMonitor.setPartners(partnerIds);
   }
 
@@ -97,12 +95,12 @@ public final class Ownership {
     if (partnerCheckInterval.isDue(nowMillis, TimeBase.CHECK_INTERVAL_MILLIS)) {
       linkDegradation.runDueTasks(nowMillis);
       partnerMonitor.refreshPartners();
-      successionsByShard.values().forEach(Succession::checkPartner);
+      reconfigurationsByShard.values().forEach(Reconfiguration::checkMembers);
       roleConfirmation.runDueTasks(nowMillis);
     }
     if (placementCheckInterval.isDue(nowMillis, TimeBase.HEARTBEAT_MILLIS)) {
-      members.forEach(ShardMember::expireWaitingRequests);
-      successionsByShard.values().forEach(Succession::checkPlacement);
+      members.forEach(ShardMember::recordProgress);
+      reconfigurationsByShard.values().forEach(Reconfiguration::checkPlacement);
       firstEpochProposer.proposeFirstEpochs(members, nowMillis);
       updatePartners();
       lostUpdateResubmitter.runDueTasks(nowMillis);
@@ -121,7 +119,7 @@ public final class Ownership {
   }
 
   public boolean holdsRole() {
-    return members.stream().anyMatch(member -> member.getPartnerId() != Placement.NO_POST);
+    return members.stream().anyMatch(member -> !member.getPartners().isEmpty());
   }
 
   /** Returns the epoch in which this post sequences {@code shard}, or 0. */
@@ -130,23 +128,21 @@ public final class Ownership {
     return role == null || role.isStopped() ? 0 : members.get(shard).getEpoch();
   }
 
-  /** Returns whether neither the owner nor the standby of {@code shard} can act. */
+  /** Returns whether no member of {@code shard} can act. */
   public boolean isStopped(int shard) {
-    Succession succession = successionsByShard.get(shard);
-    return succession != null && succession.hasLostPair();
+    return reconfigurationsByShard.containsKey(shard) && getRecovery(shard).isStopped();
   }
 
   public List<Integer> getStoppedShards() {
-    return successionsByShard.keySet().stream().filter(this::isStopped).toList();
+    return reconfigurationsByShard.keySet().stream().filter(this::isStopped).toList();
   }
 
   /** Starts a new generation of {@code shard}, one of {@link #getStoppedShards}. */
   public void forceRecovery(int shard) {
-    getSuccession(shard).forceRecovery();
+    getRecovery(shard).forceRecovery();
   }
 
   public void restoreRecord(RecordType type, ByteReader reader) {
-
     members
         .get(reader.readUnsignedInt())
         .getStoredLog()
@@ -154,9 +150,14 @@ public final class Ownership {
   }
 
   public List<Supplier<byte[]>> getCheckpointRecords() {
+    // Until its batch ends, an owner's log holds working facts that no record would remove.
+    members.stream()
+        .map(ShardMember::getOwnerRole)
+        .filter(Objects::nonNull)
+        .forEach(OwnerRole::flushChanges);
     return members.stream()
         .map(ShardMember::getStoredLog)
-        .filter(log -> log.getEpoch() > 0)
+        .filter(log -> log.getPosition().epoch() > 0)
         .map(StoredLog::getSnapshotRecord)
         .toList();
   }
@@ -165,12 +166,14 @@ public final class Ownership {
     return members.get(settings.checkShard(receivedShard));
   }
 
-  Succession getSuccession(int shard) {
-    return Objects.requireNonNull(successionsByShard.get(shard));
+  ShardRecovery getRecovery(int shard) {
+    return Objects.requireNonNull(reconfigurationsByShard.get(shard)).getRecovery();
   }
 
   void onSessionReset(int peerId) {
     members.forEach(member -> member.onSessionReset(peerId));
-    successionsByShard.values().forEach(succession -> succession.onSessionReset(peerId));
+    reconfigurationsByShard
+        .values()
+        .forEach(reconfiguration -> reconfiguration.getRecovery().onSessionReset(peerId));
   }
 }

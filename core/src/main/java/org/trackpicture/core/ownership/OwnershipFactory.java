@@ -1,22 +1,27 @@
 package org.trackpicture.core.ownership;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
+import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.Messenger;
-import org.trackpicture.core.ownership.ShardMessages.Notice;
 import org.trackpicture.core.replication.Dissemination;
+import org.trackpicture.core.replication.log.LogReplication;
 import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Request;
 
@@ -38,9 +43,10 @@ public final class OwnershipFactory {
   private final PartnerMonitor partnerMonitor;
   private final LinkDegradation linkDegradation;
   private final HistoryTransfer historyTransfer;
-  private final PrecopySender precopySender;
-  private final PrecopyReceiver precopyReceiver;
-  private final ReplicaCoverage replicaCoverage;
+  private final TransferPacer pacer;
+
+  /** By shard, the queue that orders the entries of consecutive epochs of this owner. */
+  private final Map<Integer, TaskQueue> streamTasksByShard = new HashMap<>();
 
   public OwnershipFactory(
       Clock clock,
@@ -66,21 +72,12 @@ public final class OwnershipFactory {
     this.membership = membership;
     this.consensus = consensus;
     this.dissemination = dissemination;
-    placement = new Placement(clock, settings, membership, dissemination::predictRelayId);
+    placement =
+        new Placement(clock, settings, recordLog, membership, dissemination::predictRelayId);
     partnerMonitor = new PartnerMonitor(clock, links, localPost, membership);
     linkDegradation = new LinkDegradation(clock, settings, links, membership);
     historyTransfer = new HistoryTransfer(settings, messenger, membership, dissemination);
-    precopySender =
-        new PrecopySender(
-            clock,
-            background,
-            settings.precision(),
-            links,
-            messenger,
-            membership,
-            dissemination.getLogs());
-    replicaCoverage = new ReplicaCoverage(clock, settings, messenger, membership, dissemination);
-    precopyReceiver = new PrecopyReceiver(clock, background, settings.precision(), messenger);
+    pacer = new TransferPacer(clock, links, membership);
   }
 
   public Ownership createOwnership(GrantTable grants, Consumer<Request> resubmitter) {
@@ -97,25 +94,10 @@ public final class OwnershipFactory {
             resubmitter);
     ShardMessageRouter router =
         new ShardMessageRouter(counters, messenger, localPost, consensus, ownership);
-    router.subscribeToPairMessages(dissemination.getLogs());
-    router.subscribeToSuccessionMessages(createReplicaResponder());
+    router.subscribeToGroupMessages();
+    router.subscribeToTransferMessages();
+    router.subscribeToRecoveryMessages(createReplicaResponder());
     return ownership;
-  }
-
-  Handoff createHandoff(ShardMember member, Grant grant) {
-    return new Handoff(
-        clock,
-        links,
-        messenger,
-        localPost,
-        membership,
-        consensus,
-        this,
-        placement,
-        precopySender,
-        precopyReceiver,
-        member,
-        grant);
   }
 
   LostUpdateResubmitter createLostUpdateResubmitter(Consumer<Request> resubmitter) {
@@ -126,7 +108,7 @@ public final class OwnershipFactory {
     return dissemination.getObservationHistory();
   }
 
-  OwnerRole createOwnerRole(StoredLog storedLog, Grant grant, StandbyStream stream) {
+  OwnerRole createOwnerRole(StoredLog storedLog, Grant grant) {
     return new OwnerRole(
         clock,
         settings,
@@ -135,12 +117,7 @@ public final class OwnershipFactory {
         dissemination.getLogs(),
         dissemination.getObservationHistory(),
         storedLog,
-        grant,
-        stream);
-  }
-
-  ProposedLogs createProposedLogs() {
-    return new ProposedLogs(this);
+        grant);
   }
 
   private ReplicaResponder createReplicaResponder() {
@@ -148,7 +125,7 @@ public final class OwnershipFactory {
   }
 
   RoleConfirmation createRoleConfirmation(List<ShardMember> members, GrantTable grants) {
-    return new RoleConfirmation(clock, settings, links, messenger, localPost, members, grants);
+    return new RoleConfirmation(clock, links, messenger, localPost, members, grants);
   }
 
   HistoryTransfer getHistoryTransfer() {
@@ -165,99 +142,138 @@ public final class OwnershipFactory {
 
   ShardMember createShardMember(int shard) {
     return new ShardMember(
-        clock, recordLog, localPost, membership, consensus, partnerMonitor, this, shard);
+        clock,
+        recordLog,
+        localPost,
+        membership,
+        dissemination.getLogs(),
+        partnerMonitor,
+        new ReplicaEstimator(membership, dissemination.getShardReplica(shard)),
+        new GrantProposer(clock, messenger, localPost, membership, consensus, shard),
+        this,
+        shard);
   }
 
-  StandbyRole createStandbyRole(StoredLog storedLog, ProposedLogs proposedLogs, Grant grant) {
+  StandbyRole createStandbyRole(StoredLog storedLog, CommitTracker commits, Grant grant) {
     return new StandbyRole(
         membership::getClusterTimeMillis,
+        background,
         counters,
         settings,
         messenger,
         recordLog,
         dissemination,
         storedLog,
-        proposedLogs,
-        grant);
+        commits,
+        grant,
+        grant.standbys().indexOf(localPost.getIncarnation()));
   }
 
-  StandbyStream createStandbyStream(
-      Grant proposal, ShardLog log, int logEpoch, RecentUpdates recentUpdates) {
-    // The standby publishes what it receives, so nothing leaves before it is on this disk.
-    Consumer<Runnable> sendGate = recordLog::runAfterSync;
-    SnapshotSender sender =
-        createSnapshotSender(proposal.shard(), proposal.standby().postId(), sendGate);
-    // Only a post that follows the log knows the indexes of its replica's states.
-    if (logEpoch > 0
-        && proposal.hasFinalProposedLog()
-        && dissemination.getLogs().isFollowing()
-        && precopySender.needsPrecopy(log, proposal.standby().postId())) {
-      sender.useReplicaAsBase(
-          onEstimate ->
-              replicaCoverage.requestEstimate(
-                  proposal.shard(), proposal.standby().postId(), recentUpdates, onEstimate));
-    }
-    return new StandbyStream(
-        background, settings.precision(), dissemination.getLogs(), sender, proposal, log, logEpoch);
+  /** {@code isAtEnd} accepts the standbys that probably hold the stored log already. */
+  StandbyStream startStandbyStream(
+      StoredLog storedLog,
+      ReplicaEstimator estimator,
+      Grant grant,
+      int logEpoch,
+      Predicate<Incarnation> isAtEnd,
+      List<Incarnation> previousStandbys) {
+    LogReplication logs = dissemination.getLogs();
+    TaskQueue tasks =
+        streamTasksByShard.computeIfAbsent(grant.shard(), unused -> new TaskQueue(background));
+    StandbyStream stream =
+        new StandbyStream(settings.precision(), messenger, recordLog, logs, tasks, grant);
+    stream.sendStart(
+        storedLog.getLog().createSnapshot(),
+        logEpoch,
+        standby -> isAtEnd.test(standby) && previousStandbys.contains(standby),
+        (standby, source) -> {
+          ShardSender sender =
+              createShardSender(estimator, grant, standby.postId(), true, () -> source);
+          sender.startTransfer(
+              isAtEnd.test(standby),
+              logs.isFollower(standby.postId()) || previousStandbys.contains(standby));
+          return sender;
+        });
+    return stream;
   }
 
-  SnapshotSender createSnapshotSender(int shard, int receiverId, Consumer<Runnable> sendGate) {
-    return new SnapshotSender(
-        background,
-        settings,
-        messenger,
-        membership,
-        dissemination.getLogs(),
-        precopySender,
-        shard,
-        receiverId,
-        sendGate);
-  }
-
-  /** The assembler answers a reference that it cannot resolve with {@code rejection}. */
-  SnapshotAssembler createSnapshotAssembler(int senderId, Notice rejection) {
-    return new SnapshotAssembler(
-        background,
-        counters,
-        settings,
-        dissemination.getLogs(),
-        precopyReceiver,
-        replicaCoverage,
-        rejection.shard(),
-        () -> messenger.sendToMember(senderId, rejection));
-  }
-
-  Succession createSuccession(ShardMember member, Grant grant) {
-    return new Succession(
+  CandidateCopies createCandidateCopies(
+      StoredLog storedLog, ReplicaEstimator estimator, Grant grant) {
+    Supplier<ShardSender.Source> sourceSupplier =
+        () ->
+            new ShardSender.Source(
+                storedLog.getPosition(), storedLog.getLog().createSnapshot(), List.of());
+    return new CandidateCopies(
         clock,
         links,
         messenger,
+        localPost,
+        pacer,
+        dissemination.getLogs(),
+        storedLog,
+        grant,
+        postId -> createShardSender(estimator, grant, postId, false, sourceSupplier));
+  }
+
+  private ShardSender createShardSender(
+      ReplicaEstimator estimator,
+      Grant grant,
+      int receiverId,
+      boolean startsEpoch,
+      Supplier<ShardSender.Source> sourceSupplier) {
+    return new ShardSender(
+        background,
+        settings,
+        messenger,
+        membership,
+        pacer,
+        estimator,
+        grant,
+        receiverId,
+        startsEpoch,
+        sourceSupplier);
+  }
+
+  ShardReceiver createShardReceiver(StoredLog storedLog, int shard, Runnable onEpochStored) {
+    return new ShardReceiver(
+        clock,
+        background,
+        counters,
+        settings,
+        messenger,
         recordLog,
+        membership,
+        dissemination,
+        storedLog,
+        shard,
+        onEpochStored);
+  }
+
+  Reconfiguration createReconfiguration(ShardMember member, Grant grant) {
+    return new Reconfiguration(
+        clock,
+        links,
         membership,
         consensus,
         placement,
-        partnerMonitor,
         linkDegradation,
-        this,
+        new MemberHealth(links, recordLog, membership, placement, partnerMonitor, grant),
+        new ShardRecovery(
+            clock,
+            messenger,
+            membership,
+            consensus,
+            placement,
+            partnerMonitor,
+            this,
+            member,
+            grant),
         member,
         grant);
   }
 
-  ReplicaMerge startDiskRecovery(ShardMember member, Grant grant, List<Pair> predecessors) {
-    return createReplicaMerge(member, grant, Grant.Reason.DISK_RECOVERY, predecessors, false);
-  }
-
-  ReplicaMerge startForcedRecovery(ShardMember member, Grant grant, boolean isUnanimous) {
-    return createReplicaMerge(
-        member, grant, Grant.Reason.FORCED_RECOVERY, ShardMember.getLineage(grant), isUnanimous);
-  }
-
-  private ReplicaMerge createReplicaMerge(
-      ShardMember member,
-      Grant grant,
-      Grant.Reason reason,
-      List<Pair> predecessors,
-      boolean isUnanimous) {
+  ReplicaMerge createReplicaMerge(
+      ShardMember member, Grant grant, Grant.Reason reason, boolean isUnanimous) {
     return new ReplicaMerge(
         clock,
         background,
@@ -265,11 +281,9 @@ public final class OwnershipFactory {
         messenger,
         membership,
         dissemination,
-        placement,
         member,
         grant,
         reason,
-        predecessors,
         isUnanimous);
   }
 }

@@ -9,10 +9,11 @@ import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.SelfAssessment;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 
 /**
- * Decides when the other member of a pair is lost. A post that hears no quorum is probably the one
+ * Decides when another member of a group is lost. A post that hears no quorum is probably the one
  * that is cut off, so it treats no partner as lost, and a blackout changes no epoch. Both members
  * see a fault of the path between them, so the one with the better other paths acts.
  */
@@ -34,6 +35,9 @@ final class PartnerMonitor {
 
   private static final int PARTITION_PARTNER_COUNT = 3;
 
+  /** Two heartbeats of a group. An outage of this post silences all peers within less. */
+  static final long OUTAGE_SPREAD_MILLIS = 150;
+
   /** A silence of a partner, from the time at which it is overdue. */
   private static final class Silence {
     private long suspectedAtMillis = NEVER;
@@ -48,6 +52,7 @@ final class PartnerMonitor {
   private final Membership membership;
   private final Map<Integer, Silence> silences = new HashMap<>();
   private BitSet partnerIds = new BitSet();
+  private long outageAtMillis = Long.MIN_VALUE / 2;
 
   PartnerMonitor(Clock clock, Links links, LocalPost localPost, Membership membership) {
     this.clock = clock;
@@ -66,8 +71,18 @@ final class PartnerMonitor {
     partnerIds = newPartnerIds;
   }
 
+  /** After an outage of this post, a quorum can be heard again before a partner is. */
+  long getSinceOutageMillis() {
+    return clock.getMonotonicMillis() - outageAtMillis;
+  }
+
   void refreshPartners() {
     long nowMillis = clock.getMonotonicMillis();
+    long sinceMillis = nowMillis - OUTAGE_SPREAD_MILLIS - TimeBase.REFRESH_INTERVAL_MILLIS;
+    if (localPost.getPeerIds().stream()
+        .allMatch(peerId -> links.getLastHeardMillis(peerId) < sinceMillis)) {
+      outageAtMillis = nowMillis;
+    }
     for (int peerId = partnerIds.nextSetBit(0);
         peerId >= 0;
         peerId = partnerIds.nextSetBit(peerId + 1)) {

@@ -1,40 +1,57 @@
 package org.trackpicture.core.ownership;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.PlacementPlanner;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.placement.Plan;
 
 /** Decides when this post makes the moves that the {@link Plan} has for its shards. */
 final class Placement {
   static final int NO_POST = Plan.NO_POST;
 
-  /** Each move sends a whole shard, so a post starts one at a time unless a member is draining. */
+  /**
+   * Each move costs every follower a new epoch, so a post starts one at a time unless a member is
+   * draining.
+   */
   private static final long MOVE_INTERVAL_MILLIS = 500;
 
   private final Clock clock;
   private final ClusterSettings settings;
+  private final RecordLog recordLog;
   private final Membership membership;
   private final PlacementPlanner planner;
   private final IntSupplier relayPredictor;
   private long nextMoveMillis;
 
   Placement(
-      Clock clock, ClusterSettings settings, Membership membership, IntSupplier relayPredictor) {
+      Clock clock,
+      ClusterSettings settings,
+      RecordLog recordLog,
+      Membership membership,
+      IntSupplier relayPredictor) {
     this.clock = clock;
     this.settings = settings;
+    this.recordLog = recordLog;
     this.relayPredictor = relayPredictor;
     this.membership = membership;
     planner = membership.getPlanner();
   }
 
-  /** Returns the best available standby for an epoch that this post must propose now. */
-  int selectStandby(int shard) {
+  /** Returns the best available standbys for an epoch of which this post is the owner. */
+  List<Integer> selectStandbys(int shard, Set<Integer> excludedIds) {
     // A radio that has lost its relay would otherwise send its shards twice.
-    return planner.selectStandby(shard, relayPredictor.getAsInt());
+    return planner.selectStandbys(shard, relayPredictor.getAsInt(), excludedIds);
   }
 
   /** Returns the post that should propose the first epoch of {@code shard}. */
@@ -42,58 +59,133 @@ final class Placement {
     return planner.selectFirstOwner(shard);
   }
 
-  /** Returns the post to which the owner should now offer its shard, or {@link #NO_POST}. */
-  int selectBetterOwner(Grant grant) {
-    int ownerId = planner.getPlan().ownerIds().get(grant.shard());
-    return ownerId != grant.owner().postId()
-            && isMoveDue(grant.shard(), grant.owner().postId(), ownerId)
-        ? ownerId
-        : NO_POST;
-  }
-
-  /** Returns the standby that the owner should now propose, or {@link #NO_POST}. */
-  int selectBetterStandby(Grant grant) {
-    int holderId = grant.standby().postId();
-    Plan plan = planner.getPlan();
-    int standbyId = plan.standbyIds().get(grant.shard());
-    if (membership.isDraining(holderId)) {
-      standbyId = selectStandby(grant.shard());
-    } else if (plan.ownerIds().get(grant.shard()) != membership.getLocalPostId()
-        || membership.isDegraded(membership.getLocalPostId())) {
-      // A post whose link has fallen keeps its standbys, because a new one needs the whole shard.
-      return NO_POST;
+  /**
+   * Returns the group to which this owner should now move the shard, with the owner first, or an
+   * empty list.
+   *
+   * @param isInstalled whether every standby of {@code grant} has given notice
+   */
+  List<Integer> selectNextGroup(Grant grant, boolean isInstalled) {
+    int localId = membership.getLocalPostId();
+    boolean isDraining = grant.getMemberIds().stream().anyMatch(membership::isDraining);
+    // After a forced recovery, only a notice shows that a standby holds the log.
+    boolean canMove =
+        isInstalled || (isDraining && !grant.canLackUpdatesOf(grant.generation() - 1));
+    // An impaired post's view is wrong, and its partners act faster.
+    if (!canMove || membership.isImpaired(localId) || awaitsTakeover(grant)) {
+      return List.of();
     }
-    return standbyId != holderId && isMoveDue(grant.shard(), holderId, standbyId)
-        ? standbyId
-        : NO_POST;
+    if (grant.clusterVersion() < membership.getRoster().clusterVersion()) {
+      // A shard changes its format only with its epoch.
+      return grant.getMemberIds();
+    }
+    Plan plan = planner.getPlan();
+    int ownerId = plan.ownerIds().get(grant.shard());
+    List<Integer> standbyIds = plan.getStandbyIds(grant.shard());
+    boolean isDue =
+        planner.isSettled(grant.shard()) && clock.getMonotonicMillis() >= nextMoveMillis;
+    boolean movesOwner =
+        ownerId != localId
+            && ownerId != NO_POST
+            && (membership.isDraining(localId)
+                ? membership.isEligible(ownerId)
+                : isDue && membership.isStable(ownerId));
+    if (!movesOwner) {
+      boolean isUrgent =
+          grant.standbys().stream().anyMatch(standby -> membership.isDraining(standby.postId()))
+              || standbyIds.size() > grant.standbys().size()
+              || (grant.standbys().size() > 1 && !canStaySecond(grant.getLastStandby().postId()));
+      // A post whose link has fallen keeps its standbys, because a new one needs a copy.
+      if (recordLog.isStalled()
+          || !(isUrgent || (isDue && ownerId == localId))
+          || (membership.isDegraded(localId) && !isDraining)) {
+        return List.of();
+      }
+      Set<Integer> cutOffIds = findCutOffIds(grant.getMemberIds());
+      if (ownerId != localId || (isUrgent && !Collections.disjoint(standbyIds, cutOffIds))) {
+        standbyIds = selectStandbys(grant.shard(), cutOffIds);
+      }
+    }
+    List<Integer> groupIds =
+        completeGroup(grant, movesOwner ? ownerId : localId, standbyIds, isDraining);
+    if (groupIds.equals(grant.getMemberIds()) || groupIds.size() < 2 || hasCutPath(groupIds)) {
+      return List.of();
+    }
+    nextMoveMillis = clock.getMonotonicMillis() + MOVE_INTERVAL_MILLIS;
+    return groupIds;
   }
 
-  void recordMove() {
-    nextMoveMillis = clock.getMonotonicMillis() + MOVE_INTERVAL_MILLIS;
+  /** Returns the other posts whose path to one of {@code memberIds} is known to be cut. */
+  private Set<Integer> findCutOffIds(List<Integer> memberIds) {
+    return membership.getPeerIds().stream()
+        .filter(
+            postId ->
+                !memberIds.contains(postId)
+                    && memberIds.stream()
+                        .anyMatch(memberId -> hasCutPath(List.of(postId, memberId))))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean hasCutPath(List<Integer> postIds) {
+    return postIds.stream()
+        .anyMatch(
+            firstId ->
+                postIds.stream()
+                    .anyMatch(
+                        secondId ->
+                            !firstId.equals(secondId)
+                                && membership.isSuspectedBy(firstId, secondId)));
+  }
+
+  /** A present member keeps its role until the post that is planned for it is ready. */
+  private List<Integer> completeGroup(
+      Grant grant, int ownerId, List<Integer> standbyIds, boolean isDraining) {
+    List<Integer> memberIds = new ArrayList<>(grant.getMemberIds());
+    Collections.rotate(memberIds, -1);
+    List<Integer> spareIds = new ArrayList<>(memberIds);
+    spareIds.removeIf(postId -> postId == ownerId || standbyIds.contains(postId));
+    List<Integer> groupIds = new ArrayList<>(List.of(ownerId));
+    for (int postId : standbyIds) {
+      boolean isReady = isDraining ? membership.isEligible(postId) : membership.isStable(postId);
+      if (memberIds.contains(postId) || isReady) {
+        groupIds.add(postId);
+      } else if (!spareIds.isEmpty()) {
+        groupIds.add(spareIds.remove(0));
+      }
+    }
+    if (groupIds.size() == 2 && grant.standbys().size() > 1) {
+      spareIds.stream().filter(this::canStaySecond).limit(1).forEach(groupIds::add);
+    }
+    return groupIds;
+  }
+
+  /** Any other reason to drop a second standby is a failure, which its group must confirm. */
+  private boolean canStaySecond(int postId) {
+    Announcement announcement = membership.getAnnouncement(postId);
+    return settings.standbyCount() > 1
+        && (announcement == null
+            || !(announcement.draining() || announcement.measurements().takesStreams()));
+  }
+
+  /** A takeover is faster than a handoff, whose prepare phase would defeat it. */
+  private boolean awaitsTakeover(Grant grant) {
+    return recordLog.isStalled()
+        && recordLog.getSyncWaitMillis() < TimeBase.LAG_BOUND_MILLIS + TimeBase.VOTE_BOUND_MILLIS
+        && membership.isEligible(grant.getLastStandby().postId())
+        && membership.getPeerIds().stream().filter(membership::isEligible).count() >= 2;
   }
 
   /**
-   * Returns whether this standby should take {@code shard} from an owner whose fast link has fallen
-   * to a radio's rate. A handoff would send the log, which the standby already has, over that link.
+   * Returns whether this standby should take the shard from an owner whose fast link has fallen to
+   * a radio's rate. A handoff would run its vote over that link.
    */
-  boolean shouldRelieveOwner(int shard, int ownerId) {
+  boolean shouldRelieveOwner(Grant grant) {
     int localId = membership.getLocalPostId();
-    return (membership.isDegraded(ownerId)
-            || membership.getSelfAssessment().isPeerLinkOverflowing(ownerId))
-        && !membership.isRadio(localId)
+    return !membership.isRadio(localId)
         && membership.isStable(localId)
-        && !settings.shardMap().isHomeShard(shard, membership.getRoster().getPost(ownerId).name());
-  }
-
-  /** An impaired post starts no move: its view is wrong, and its partners act faster. */
-  private boolean isMoveDue(int shard, int holderId, int targetId) {
-    if (targetId == NO_POST || membership.isImpaired(membership.getLocalPostId())) {
-      return false;
-    }
-    return membership.isDraining(holderId)
-        ? membership.isEligible(targetId)
-        : membership.isStable(targetId)
-            && planner.isSettled(shard)
-            && clock.getMonotonicMillis() >= nextMoveMillis;
+        && !settings
+            .shardMap()
+            .isHomeShard(
+                grant.shard(), membership.getRoster().getPost(grant.owner().postId()).name());
   }
 }

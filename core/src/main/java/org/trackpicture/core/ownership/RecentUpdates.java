@@ -74,15 +74,6 @@ final class RecentUpdates {
     }
   }
 
-  /** Returns an index that was saved by {@code clusterTimeMillis}, or 0. */
-  long getSavedIndex(long clusterTimeMillis) {
-    return entries.stream()
-        .filter(entry -> entry.savedAtMillis != 0 && entry.savedAtMillis <= clusterTimeMillis)
-        .mapToLong(entry -> entry.batch.index())
-        .max()
-        .orElse(0);
-  }
-
   /**
    * Returns the result of each request that an earlier copy of {@code retry} made one of these
    * updates. Its {@code savedAtMillis} is 0 if the update is not yet saved.

@@ -1,6 +1,5 @@
 package org.trackpicture.core.ownership;
 
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -9,7 +8,6 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ExpiryTime;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.codec.TrackDecoder;
 import org.trackpicture.core.facts.Restorations;
@@ -17,7 +15,6 @@ import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.messaging.Messenger;
-import org.trackpicture.core.ownership.ShardMessages.LogSummary;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaAnswer;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaQuery;
 import org.trackpicture.core.replication.Dissemination;
@@ -34,10 +31,9 @@ final class ReplicaMerge {
   private final Clock clock;
   private final ClusterSettings settings;
   private final Membership membership;
-  private final Placement placement;
+
   private final ShardMember member;
-  private final Grant.Reason reason;
-  private final List<Pair> predecessors;
+
   private final TaskQueue tasks;
 
   /** Belongs to {@code tasks} until it is proposed. */
@@ -72,20 +68,17 @@ final class ReplicaMerge {
       Messenger messenger,
       Membership membership,
       Dissemination dissemination,
-      Placement placement,
       ShardMember member,
       Grant grant,
       Grant.Reason reason,
-      List<Pair> predecessors,
       boolean isUnanimous) {
     this.clock = clock;
     this.settings = settings;
     this.membership = membership;
-    this.placement = placement;
+
     this.isUnanimous = isUnanimous;
     this.member = member;
-    this.reason = reason;
-    this.predecessors = predecessors;
+
     tasks = new TaskQueue(background);
     this.messenger = messenger;
     this.grant = grant;
@@ -96,17 +89,15 @@ final class ReplicaMerge {
   }
 
   /**
-   * Starts from this post's log, or from that of {@code holderId} if {@code holderSummary} is
-   * given.
+   * Starts from the log of {@code holderId}, or else from this post's. Only posts with an index
+   * above {@code baseIndex} add their states.
    */
-  void startMerge(int holderId, @Nullable LogSummary holderSummary) {
+  void startMerge(int holderId, long baseIndex) {
     this.holderId = holderId;
-    if (holderSummary == null) {
+    this.baseIndex = baseIndex;
+    if (holderId == Placement.NO_POST) {
       LogBatch ownLog = member.getStoredLog().getLog().createSnapshot();
       tasks.addComputation(() -> log.applyBatch(ownLog));
-      baseIndex = reason == Grant.Reason.FORCED_RECOVERY ? -1 : ownLog.index();
-    } else {
-      baseIndex = holderSummary.logIndex();
     }
     IntStream.range(0, membership.getRoster().posts().size())
         .filter(membership::isReachable)
@@ -182,15 +173,11 @@ final class ReplicaMerge {
     return holderId != Placement.NO_POST && tasks.isIdle() && !mergedIds.contains(holderId);
   }
 
-  void proposeIfComplete() {
-    if (isComplete() && hasQuorumAnswered() && tasks.isIdle() && !lacksHolderLog()) {
-
-      ExpiryTime expiryTime = membership.getExpiryTime();
-      log.dropExpiredTracks(
-          state -> settings.isExpired(state, expiryTime.getMillis(state)),
-          membership.getClusterTimeMillis());
-      member.proposeOwnership(
-          log, placement.selectStandby(member.getShard()), reason, predecessors);
+  /** Returns the merged log, or null until it is complete. */
+  @Nullable ShardLog findMergedLog() {
+    if (!isComplete() || !hasQuorumAnswered() || !tasks.isIdle() || lacksHolderLog()) {
+      return null;
     }
+    return log;
   }
 }

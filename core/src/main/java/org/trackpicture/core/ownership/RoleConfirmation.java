@@ -3,7 +3,7 @@ package org.trackpicture.core.ownership;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.trackpicture.core.cluster.ClusterSettings;
+import java.util.TreeMap;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
 import org.trackpicture.core.cluster.LocalPost;
@@ -18,10 +18,10 @@ import org.trackpicture.core.ownership.ShardMessages.RoleAnswer;
 import org.trackpicture.core.ownership.ShardMessages.RoleQuery;
 
 /**
- * Lets a standby confirm that it has not been replaced. Heartbeats cannot show that: they go on
- * while the decision is lost on another path, or waits for its retransmission. The owner therefore
- * echoes the standby's own clock, with the shards in which it still depends on that standby. Its
- * later datagrams extend that answer, until it withdraws it.
+ * Lets a first standby confirm that it has not been replaced. Heartbeats cannot show that: they go
+ * on while the decision is lost on another path, or waits for its retransmission. Each other member
+ * therefore echoes the standby's own clock, with the shards in which it still depends on that
+ * standby. Its later datagrams extend that answer, until it withdraws it.
  */
 final class RoleConfirmation {
   private static final long QUERY_INTERVAL_MILLIS = 400;
@@ -35,66 +35,80 @@ final class RoleConfirmation {
   /** A longer round trip comes from a queue, which need not delay the successor. */
   private static final long MAX_ROUND_TRIP_MILLIS = 1_300;
 
+  /** One member's answer about one shard. */
+  private static final class Confirmation {
+    private long validUntilMillis = Long.MIN_VALUE;
+    private long confirmedUntilMillis = Long.MIN_VALUE;
+  }
+
   private final Clock clock;
-  private final ClusterSettings settings;
+
   private final Links links;
   private final Messenger messenger;
   private final LocalPost localPost;
   private final List<ShardMember> members;
   private final GrantTable grants;
   private final Interval queryInterval = new Interval();
-  private final Map<Integer, Long> validUntilMillisByShard = new HashMap<>();
-  private final Map<Integer, Long> excessDelayMillisByOwner = new HashMap<>();
 
-  /** The standby that this post, as the owner, has confirmed last. */
+  /** By shard and then by post. */
+  private final Map<Integer, Map<Integer, Confirmation>> confirmations = new TreeMap<>();
+
+  private final Map<Integer, Long> excessDelayMillisByPost = new HashMap<>();
+
+  /** The standby that this member has confirmed last. */
   private final Map<Integer, Integer> confirmedIdsByShard = new HashMap<>();
 
   private boolean hasNewRole;
 
   RoleConfirmation(
       Clock clock,
-      ClusterSettings settings,
       Links links,
       Messenger messenger,
       LocalPost localPost,
       List<ShardMember> members,
       GrantTable grants) {
     this.clock = clock;
-    this.settings = settings;
+
     this.links = links;
     this.messenger = messenger;
     this.localPost = localPost;
     this.members = members;
     this.grants = grants;
-    messenger.registerHandler(MessageType.ROLE_QUERY, RoleQuery::readFrom, this::onQuery);
-    messenger.registerHandler(MessageType.ROLE_ANSWER, RoleAnswer::readFrom, this::onAnswer);
+    messenger.registerHandler(MessageType.ROLE_QUERY, RoleQuery.class, this::onQuery);
+    messenger.registerHandler(MessageType.ROLE_ANSWER, RoleAnswer.class, this::onAnswer);
   }
 
   void onGrant(Grant grant) {
-    validUntilMillisByShard.remove(grant.shard());
-    hasNewRole |= grant.standby().equals(localPost.getIncarnation());
-  }
-
-  void runDueTasks(long nowMillis) {
-    validUntilMillisByShard.keySet().removeIf(shard -> members.get(shard).getStandbyRole() == null);
-    validUntilMillisByShard.forEach(this::confirmStandby);
-    if (queryInterval.isDue(nowMillis, QUERY_INTERVAL_MILLIS) || hasNewRole) {
-      hasNewRole = false;
-      RoleQuery query = new RoleQuery(nowMillis);
-      members.stream()
-          .filter(member -> member.getStandbyRole() != null)
-          .map(ShardMember::getPartnerId)
-          .distinct()
-          .filter(ownerId -> !links.isSuspected(ownerId))
-          .forEach(ownerId -> messenger.sendToMember(ownerId, query));
+    confirmations.remove(grant.shard());
+    if (grant.standby().equals(localPost.getIncarnation())) {
+      Map<Integer, Confirmation> confirmationsByPost = new TreeMap<>();
+      members
+          .get(grant.shard())
+          .getPartners()
+          .forEach(partner -> confirmationsByPost.put(partner.postId(), new Confirmation()));
+      confirmations.put(grant.shard(), confirmationsByPost);
+      hasNewRole = true;
     }
   }
 
-  /** Must run before a proposal or a handoff is transmitted. */
+  void runDueTasks(long nowMillis) {
+    confirmations.forEach(this::confirmStandby);
+    if (queryInterval.isDue(nowMillis, QUERY_INTERVAL_MILLIS) || hasNewRole) {
+      hasNewRole = false;
+      RoleQuery query = new RoleQuery(nowMillis);
+      confirmations.values().stream()
+          .flatMap(confirmationsByPost -> confirmationsByPost.keySet().stream())
+          .distinct()
+          .filter(postId -> localPost.getRoster().isMember(postId) && !links.isSuspected(postId))
+          .forEach(postId -> messenger.sendToMember(postId, query));
+    }
+  }
+
+  /** Must run before a proposal is transmitted. */
   void withdrawObsoleteAnswers(long nowMillis) {
     for (var iterator = confirmedIdsByShard.entrySet().iterator(); iterator.hasNext(); ) {
       var confirmed = iterator.next();
-      if (!dependsOnStandby(members.get(confirmed.getKey()), confirmed.getValue())) {
+      if (!members.get(confirmed.getKey()).dependsOn(confirmed.getValue())) {
         links.withdrawConfirmation(
             confirmed.getValue(), nowMillis + MAX_ROUND_TRIP_MILLIS + VALIDITY_MILLIS);
         iterator.remove();
@@ -102,21 +116,20 @@ final class RoleConfirmation {
     }
   }
 
-  private void confirmStandby(int shard, long validUntilMillis) {
-    int ownerId = members.get(shard).getPartnerId();
-    long confirmedMillis = links.getLastConfirmedMillis(ownerId);
-    if (clock.getMonotonicMillis() <= validUntilMillis) {
-      grants.confirmStandby(
-          shard, confirmedMillis - excessDelayMillisByOwner.getOrDefault(ownerId, 0L));
+  private void confirmStandby(int shard, Map<Integer, Confirmation> confirmationsByPost) {
+    long untilMillis = Long.MAX_VALUE;
+    for (var entry : confirmationsByPost.entrySet()) {
+      Confirmation confirmation = entry.getValue();
+      if (clock.getMonotonicMillis() <= confirmation.validUntilMillis) {
+        confirmation.confirmedUntilMillis =
+            Math.max(
+                confirmation.confirmedUntilMillis,
+                links.getLastConfirmedMillis(entry.getKey())
+                    - excessDelayMillisByPost.getOrDefault(entry.getKey(), 0L));
+      }
+      untilMillis = Math.min(untilMillis, confirmation.confirmedUntilMillis);
     }
-  }
-
-  private static boolean dependsOnStandby(ShardMember member, int standbyId) {
-    OwnerRole owner = member.getOwnerRole();
-    return owner != null
-        && !owner.isStopped()
-        && !member.hasProposed()
-        && member.getPartnerId() == standbyId;
+    grants.confirmStandby(shard, untilMillis);
   }
 
   /**
@@ -156,7 +169,7 @@ final class RoleConfirmation {
     withdrawObsoleteAnswers(clock.getMonotonicMillis());
     List<Integer> shards =
         members.stream()
-            .filter(member -> dependsOnStandby(member, senderId))
+            .filter(member -> member.dependsOn(senderId))
             .map(ShardMember::getShard)
             .toList();
     shards.forEach(shard -> confirmedIdsByShard.put(shard, senderId));
@@ -169,15 +182,15 @@ final class RoleConfirmation {
     if (answer.sentMillis() <= clock.getMonotonicMillis()) {
       long usualMillis = Math.min(MAX_ROUND_TRIP_MILLIS, links.getRoundTripMillis(senderId));
       long dueMillis = Math.min(clock.getMonotonicMillis(), answer.sentMillis() + usualMillis);
-      excessDelayMillisByOwner.put(senderId, answer.excessDelayMillis());
-      answer.shards().stream()
-          .map(settings::checkShard)
-          .filter(shard -> members.get(shard).getPartnerId() == senderId)
-          .forEach(
-              shard -> {
-                validUntilMillisByShard.put(shard, dueMillis + VALIDITY_MILLIS);
-                grants.confirmStandby(shard, dueMillis - answer.excessDelayMillis());
-              });
+      excessDelayMillisByPost.put(senderId, answer.excessDelayMillis());
+      for (int shard : answer.shards()) {
+        Confirmation confirmation = confirmations.getOrDefault(shard, Map.of()).get(senderId);
+        if (confirmation != null) {
+          confirmation.validUntilMillis = dueMillis + VALIDITY_MILLIS;
+          confirmation.confirmedUntilMillis =
+              Math.max(confirmation.confirmedUntilMillis, dueMillis - answer.excessDelayMillis());
+        }
+      }
     }
   }
 }

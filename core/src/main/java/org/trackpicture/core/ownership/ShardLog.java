@@ -19,7 +19,7 @@ import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.track.TrackWeight;
 
-/** A pair member's copy of one shard: every sequenced update, compacted to each track's newest. */
+/** A member's copy of one shard: every sequenced update, compacted to each track's newest. */
 public final class ShardLog {
 
   private static final Comparator<TrackState> SEQUENCE_ORDER =

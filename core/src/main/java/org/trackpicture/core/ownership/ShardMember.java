@@ -1,119 +1,104 @@
 package org.trackpicture.core.ownership;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ExpiryTime;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.Pair;
-import org.trackpicture.core.consensus.Consensus;
-import org.trackpicture.core.consensus.Decree;
-import org.trackpicture.core.consensus.Proposer;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.ownership.CommitTracker.Commit;
+import org.trackpicture.core.ownership.ShardMessages.Append;
 import org.trackpicture.core.ownership.ShardMessages.LogSummary;
-import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
+import org.trackpicture.core.ownership.ShardMessages.Notice;
+import org.trackpicture.core.ownership.TransferMessages.CopyAcknowledgement;
+import org.trackpicture.core.ownership.TransferMessages.TransferRejection;
+import org.trackpicture.core.ownership.TransferMessages.TransferStart;
+import org.trackpicture.core.replication.log.LogReplication;
+import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Result;
 
 /**
- * This post's part in one shard: its log, its role under the current grant, and its proposal for
- * the next epoch.
- *
- * <p>A post proposes only itself as the owner, and only with a log that holds every saved update.
- * It keeps its log for as long as a grant names it, as a member or as a predecessor.
+ * This post's part in one shard: its log, and its role under the newest grant. It keeps its log
+ * until it learns a grant that omits this post.
  */
 final class ShardMember {
-
-  private static final int MAX_WAITING_REQUEST_COUNT = 100_000;
-
-  /** Sequencing this many requests takes about 5 ms. */
-  private static final int RELEASED_REQUESTS_PER_POLL = 5_000;
-
-  /** Data formats 1 and 2 truncated the predecessors of a grant to this count. */
-  static final int MAX_PREDECESSOR_COUNT = 16;
-
-  /** The log with which this post has proposed itself for the next epoch, and its transfer. */
-  private record Proposal(int epoch, ShardLog log, int standbyId, StandbyStream stream) {}
-
-  private record WaitingRequests(
-      ShardRequests requests, Consumer<List<Result>> onResults, long deadlineMillis) {}
-
   private final Clock clock;
   private final RecordLog recordLog;
   private final LocalPost localPost;
   private final Membership membership;
-  private final Consensus consensus;
+  private final LogReplication logs;
   private final PartnerMonitor partnerMonitor;
   private final OwnershipFactory factory;
   private final int shard;
   private final StoredLog storedLog;
-  private final ProposedLogs proposedLogs;
-  private final ArrayDeque<WaitingRequests> waitingRequests = new ArrayDeque<>();
+  private final ReplicaEstimator estimator;
+  private final ShardReceiver receiver;
+  private final GrantProposer proposer;
+  private final RequestQueue waitingRequests;
 
-  /** This owner's earlier epochs whose standby has left them without their log. */
-  private final Set<Pair> uninstalledPairs = new HashSet<>();
+  /** By sender, the last notice of an epoch that this post has yet to learn. */
+  private final Map<Integer, Notice> earlyNotices = new TreeMap<>();
 
-  private int waitingRequestCount;
+  /** The standbys whose stream from this owner has ended. */
+  private final Set<Integer> brokenStandbyIds = new HashSet<>();
+
+  private List<Incarnation> partners = List.of();
   private @Nullable Grant grant;
 
   private @Nullable OwnerRole ownerRole;
   private @Nullable StandbyRole standbyRole;
+  private @Nullable CommitTracker commits;
+  private @Nullable CandidateCopies copies;
 
-  private @Nullable Proposal proposal;
+  /** The log of this post's forced recovery, which is stored only if the proposal wins. */
+  private @Nullable ShardLog proposedLog;
+
+  // The previous epoch's, for the entries and notices that its successor's grant has overtaken.
+  private @Nullable OwnerRole previousOwnerRole;
+  private @Nullable StandbyRole previousStandbyRole;
+  private @Nullable CommitTracker previousCommits;
+  private long previousOwnerEndMillis;
 
   ShardMember(
       Clock clock,
       RecordLog recordLog,
       LocalPost localPost,
       Membership membership,
-      Consensus consensus,
+      LogReplication logs,
       PartnerMonitor partnerMonitor,
+      ReplicaEstimator estimator,
+      GrantProposer proposer,
       OwnershipFactory factory,
       int shard) {
     this.clock = clock;
     this.recordLog = recordLog;
     this.localPost = localPost;
     this.membership = membership;
-    this.consensus = consensus;
+    this.logs = logs;
     this.partnerMonitor = partnerMonitor;
+    this.estimator = estimator;
+    this.proposer = proposer;
     this.factory = factory;
     this.shard = shard;
     storedLog = new StoredLog(shard, recordLog, clock);
-    proposedLogs = factory.createProposedLogs();
-  }
-
-  /** Returns the pair of {@code grant}, followed by its predecessors. */
-  static List<Pair> getLineage(Grant grant) {
-    List<Pair> lineage = new ArrayList<>(List.of(grant.pair()));
-    lineage.addAll(grant.predecessors());
-    return lineage;
-  }
-
-  /**
-   * A lineage that is full or ends in a fence may omit the last installed pair, whose logs a forced
-   * recovery reads.
-   */
-  static boolean mayNeedLog(Grant grant, int postId) {
-    return grant.getLineagePostIds().get(postId)
-        || getLineage(grant).stream().anyMatch(Pair::isFence)
-        || grant.predecessors().size() >= MAX_PREDECESSOR_COUNT;
-  }
-
-  /** Returns the predecessors of the epoch after {@code grant}. */
-  static List<Pair> getNextPredecessors(Grant grant, boolean isInstalled) {
-    return isInstalled ? List.of(grant.pair()) : getLineage(grant);
+    receiver = factory.createShardReceiver(storedLog, shard, this::onEpochStored);
+    waitingRequests = new RequestQueue(clock, this::sequenceOrRefuse);
   }
 
   int getShard() {
@@ -122,6 +107,18 @@ final class ShardMember {
 
   StoredLog getStoredLog() {
     return storedLog;
+  }
+
+  ShardReceiver getReceiver() {
+    return receiver;
+  }
+
+  GrantProposer getProposer() {
+    return proposer;
+  }
+
+  CandidateCopies getCopies() {
+    return Objects.requireNonNull(copies);
   }
 
   @Nullable Grant getGrant() {
@@ -136,254 +133,344 @@ final class ShardMember {
     return ownerRole;
   }
 
-  @Nullable StandbyRole getStandbyRole() {
-    return standbyRole;
+  /** Returns the other members, or none if this process is no member. */
+  List<Incarnation> getPartners() {
+    return partners;
   }
 
   boolean hasProposed() {
-    return proposal != null;
+    return proposer.getOwnProposal() != null;
   }
 
-  /** Returns the other member of this post's pair, or {@link Placement#NO_POST}. */
-  int getPartnerId() {
-    if (grant == null || (ownerRole == null && standbyRole == null)) {
-      return Placement.NO_POST;
-    }
-    return (ownerRole != null ? grant.standby() : grant.owner()).postId();
+  boolean isSealed() {
+    return standbyRole != null && standbyRole.isSealed();
   }
 
-  /** A proposed standby can be lost during the vote, so it is monitored from the start. */
+  void sealLog() {
+    receiver.cancelEpochStart();
+    Objects.requireNonNull(standbyRole).sealLog();
+  }
+
+  /** Returns whether the epoch can save nothing more, even if all members are healthy. */
+  boolean hasBrokenStream() {
+    return isSealed() || !brokenStandbyIds.isEmpty();
+  }
+
+  boolean hasGivenNotice(Incarnation standby) {
+    return commits != null && commits.getNoticedIndex(standby) >= 0;
+  }
+
+  /** Returns whether this post was named by a forced recovery, whose log it has not received. */
+  boolean lacksRecoveredLog() {
+    return Objects.requireNonNull(grant)
+        .canLackUpdatesOf(Generations.getGeneration(storedLog.getLog().getIndex()));
+  }
+
+  /** Returns whether this member still counts on the first standby of {@code shard}'s grant. */
+  boolean dependsOn(int standbyId) {
+    return grant != null
+        && !partners.isEmpty()
+        && grant.standby().postId() == standbyId
+        && !hasBrokenStream()
+        && !proposer.canBypass(grant.standby());
+  }
+
   void addMonitoredIds(BitSet postIds) {
-    if (getPartnerId() != Placement.NO_POST) {
-      postIds.set(getPartnerId());
+    partners.forEach(partner -> postIds.set(partner.postId()));
+    if (copies != null) {
+      copies.getCandidates().forEach(candidate -> postIds.set(candidate.postId()));
     }
-    if (proposal != null) {
-      postIds.set(proposal.standbyId());
-    }
+    proposer.addMonitoredIds(postIds);
   }
 
-  /** Proposes this post as the owner of the next epoch, which starts from {@code log}. */
-  void proposeOwnership(ShardLog log, int standbyId, Grant.Reason reason, List<Pair> predecessors) {
-    if (standbyId == Placement.NO_POST || hasProposed()) {
-      return;
-    }
-    if (standbyRole != null) {
-      standbyRole.sealLog();
-    }
-
-    if (ownerRole != null) {
-      if (reason.endsSavingAtProposal()) {
-        ownerRole.detachStandby();
-      }
-      // A reference can name only the end of an entry.
-      ownerRole.flushChanges();
-    }
-    int instance = getEpoch() + 1;
-    Pair pair =
-        new Pair(
-            instance,
-            localPost.getIncarnation(),
-            new Incarnation(standbyId, localPost.getIncarnationNumber(standbyId)));
-    Grant proposedGrant =
-        new Grant(
-            shard,
-            pair,
-            (grant == null ? 0 : grant.generation()) + getGenerationStep(reason),
-            reason,
-            predecessors.stream()
-                .filter(predecessor -> !uninstalledPairs.contains(predecessor))
-                .toList(),
-            getNextDiskRecoveryCount(reason));
-    proposal =
-        new Proposal(
-            pair.epoch(),
-            log,
-            standbyId,
-            factory.createStandbyStream(
-                proposedGrant, log, getLogEpoch(log, reason), storedLog.getRecentUpdates()));
-    Proposer proposer = consensus.getProposer();
-    Decree decree = Decree.fromGrant(proposedGrant).withInstance(instance);
-    if (standbyRole != null) {
-      proposer.proposeDecree(decree, true);
-    } else {
-      proposer.proposeDecreeThrough(decree, standbyId);
-    }
-  }
-
-  private static int getGenerationStep(Grant.Reason reason) {
-    return reason == Grant.Reason.FORCED_RECOVERY || reason == Grant.Reason.DISK_RECOVERY ? 1 : 0;
-  }
-
-  private int getNextDiskRecoveryCount(Grant.Reason reason) {
-    return grant == null || reason == Grant.Reason.FORCED_RECOVERY
-        ? 0
-        : grant.diskRecoveryCount() + getGenerationStep(reason);
-  }
-
-  /** Returns the epoch whose sequence {@code log} is a prefix of, or 0 for a new or merged one. */
-  private int getLogEpoch(ShardLog log, Grant.Reason reason) {
-    if (log.equals(storedLog.getLog())) {
-      return storedLog.getSequenceEpoch();
-    }
-    return reason == Grant.Reason.HANDOFF ? getEpoch() : 0;
-  }
-
-  /** Returns the proposal for the next epoch that this post could continue without its proposer. */
-  @Nullable Grant findHeldProposal() {
-    return proposedLogs.findContinuableProposal(getEpoch() + 1);
-  }
-
-  void onProposedLog(ProposedLog message) {
-    if (grant == null || !grant.supersedes(message.proposal().pair())) {
-      proposedLogs.addPart(message);
-    }
-  }
-
-  void onSnapshotRejection(int senderId, int epoch) {
-    if (proposal != null) {
-      proposal.stream().onRejection(senderId, epoch);
-    }
-    if (ownerRole != null) {
-      ownerRole.getStream().onRejection(senderId, epoch);
-    }
-  }
-
-  void onSessionReset(int peerId) {
-    proposedLogs.onSessionReset(peerId);
-  }
-
-  void runDueTasks(long nowMillis) {
-    releaseWaitingRequests();
-    if (ownerRole != null) {
-      ownerRole.runDueTasks(nowMillis);
+  /** Proposes the first epoch of a shard or of a forced recovery, which starts from {@code log}. */
+  void proposeNewLog(ShardLog log, List<Integer> standbyIds, Grant.Reason reason) {
+    if (!standbyIds.isEmpty()) {
+      proposedLog = log;
+      proposer.proposeGrant(
+          proposer.createProposal(
+              localPost.getIncarnation(),
+              standbyIds.stream()
+                  .map(postId -> new Incarnation(postId, localPost.getIncarnationNumber(postId)))
+                  .toList(),
+              reason));
     }
   }
 
   void onGrant(Grant newGrant) {
     Incarnation local = localPost.getIncarnation();
-    if (standbyRole != null) {
-      standbyRole.resignRole();
-    }
     if (ownerRole != null) {
-      ownerRole.flushChanges();
-      ownerRole.getStream().stopSending();
-      if (!newGrant.owner().equals(local)) {
-        ownerRole.resignRole();
-        ownerRole = null;
-      }
+      ownerRole.endEpoch();
     }
-    updateLog(newGrant);
+    Predicate<Incarnation> isAtEnd = findStandbysAtEnd(newGrant)::contains;
+    List<Incarnation> previousStandbys = grant == null ? List.of() : grant.standbys();
+    // The first grant is the stored one, after which this post can have become a candidate.
+    boolean isRestored = grant == null;
+    endRoles(newGrant);
     grant = newGrant;
 
     recordLog.recordGeneration(newGrant.generation());
-    uninstalledPairs.retainAll(newGrant.predecessors());
-    proposedLogs.onGrant(newGrant);
-    standbyRole =
-        newGrant.standby().equals(local)
-            ? factory.createStandbyRole(storedLog, proposedLogs, newGrant)
-            : null;
-    if (newGrant.owner().equals(local)) {
-      StandbyStream stream = Objects.requireNonNull(proposal).stream();
-      if (ownerRole != null) {
-        ownerRole.startEpoch(newGrant, stream);
-      } else {
-        ownerRole = factory.createOwnerRole(storedLog, newGrant, stream);
+    receiver.onGrant(newGrant);
+    copies = factory.createCandidateCopies(storedLog, estimator, newGrant);
+    storedLog.setBatchListener(copies::onBatchStored);
+    boolean isMember = newGrant.getMembers().contains(local);
+    partners =
+        newGrant.getMembers().stream().filter(other -> isMember && !other.equals(local)).toList();
+    commits = isMember ? new CommitTracker(newGrant, this::onCommit) : null;
+    if (commits != null && newGrant.owner().equals(local)) {
+      int logEpoch = storeEpochStart(newGrant);
+      if (ownerRole == null) {
+        ownerRole = factory.createOwnerRole(storedLog, newGrant);
       }
-    } else if (proposal != null) {
-      proposal.stream().stopSending();
+      ownerRole.startEpoch(
+          newGrant,
+          factory.startStandbyStream(
+              storedLog, estimator, newGrant, logEpoch, isAtEnd, previousStandbys),
+          commits,
+          copies);
+    } else if (commits != null) {
+      standbyRole = factory.createStandbyRole(storedLog, commits, newGrant);
+    } else if (!isRestored && !mayNeedLog(newGrant, local.postId())) {
+      storedLog.deleteLog();
     }
-    proposal = null;
-    releaseWaitingRequests();
+    proposer.onGrant(newGrant);
+    proposedLog = null;
+    Map<Integer, Notice> notices = new TreeMap<>(earlyNotices);
+    earlyNotices.clear();
+    notices.forEach(this::onNotice);
+    waitingRequests.releaseFirstRequests();
   }
 
-  private void releaseWaitingRequests() {
-    int endCount = waitingRequestCount - RELEASED_REQUESTS_PER_POLL;
-    while (!waitingRequests.isEmpty() && waitingRequestCount > endCount && !hasProposed()) {
-      WaitingRequests waiting = removeWaitingRequests();
-      sequenceOrRefuse(waiting.requests(), waiting.onResults());
+  /** A forced recovery can be repeated, and then reads the logs of all posts again. */
+  private static boolean mayNeedLog(Grant grant, int postId) {
+    return grant.getMemberIds().contains(postId)
+        || grant.reason() == Grant.Reason.FORCED_RECOVERY
+        || grant.formerHolders() != null;
+  }
+
+  /** Returns the standbys of {@code newGrant} whose logs probably end where this post's does. */
+  private List<Incarnation> findStandbysAtEnd(Grant newGrant) {
+    return newGrant.standbys().stream()
+        .filter(
+            standby -> {
+              long noticedIndex = commits == null ? -1 : commits.getNoticedIndex(standby);
+              return (copies != null && copies.hasSentLog(standby))
+                  || noticedIndex == storedLog.getLog().getIndex()
+                  || (ownerRole == null
+                      ? newGrant.reason() == Grant.Reason.HANDOFF
+                      : noticedIndex >= 0 && !brokenStandbyIds.contains(standby.postId()));
+            })
+        .toList();
+  }
+
+  private void endRoles(Grant newGrant) {
+    resignPreviousOwner();
+    if (ownerRole != null && !newGrant.owner().equals(localPost.getIncarnation())) {
+      previousOwnerRole = ownerRole;
+      previousOwnerEndMillis = clock.getMonotonicMillis() + ownerRole.getRoundTripMillis();
+      ownerRole = null;
+      if (newGrant.reason() != Grant.Reason.HANDOFF) {
+        resignPreviousOwner();
+      }
+    }
+    if (standbyRole != null) {
+      standbyRole.resignRole();
+    }
+    if (copies != null) {
+      copies.stopSending();
+    }
+    previousStandbyRole = standbyRole;
+    standbyRole = null;
+    previousCommits = commits;
+    brokenStandbyIds.clear();
+  }
+
+  private void resignPreviousOwner() {
+    if (previousOwnerRole != null) {
+      previousOwnerRole.resignRole();
+      previousOwnerRole = null;
     }
   }
 
+  /** Returns the epoch whose sequence the new one continues, or 0 in a new generation. */
+  private int storeEpochStart(Grant newGrant) {
+    int logEpoch = storedLog.getPosition().epoch();
+    if (Generations.getGeneration(storedLog.getLog().getIndex()) >= newGrant.generation()) {
+      storedLog.continueLog(newGrant.epoch());
+      return logEpoch;
+    }
+    ShardLog log = proposedLog != null && lacksRecoveredLog() ? proposedLog : storedLog.getLog();
+    ClusterSettings settings = factory.getSettings();
+    ExpiryTime expiryTime = membership.getExpiryTime();
+    log.dropExpiredTracks(
+        state -> settings.isExpired(state, expiryTime.getMillis(state)),
+        membership.getClusterTimeMillis());
+    log.enterGeneration(newGrant, settings, membership.getClusterTimeMillis());
+    storedLog.replaceLog(newGrant.epoch(), log);
+    return 0;
+  }
+
+  /** A member gets only the log of its own epoch, and any other post only a candidate's copy. */
+  void onTransferStart(int senderId, TransferStart start) {
+    if (start.startsEpoch() ? standbyRole != null && !standbyRole.isSealed() : partners.isEmpty()) {
+      receiver.onStart(senderId, start);
+    }
+  }
+
+  private void onEpochStored() {
+    // A copy that was started early follows only the batches of the replaced log.
+    getCopies().setCandidates(List.of(), false);
+    Objects.requireNonNull(standbyRole).onEpochStored();
+  }
+
+  void onAppend(Append append) {
+    StandbyRole role = append.epoch() == getEpoch() ? standbyRole : previousStandbyRole;
+    if (role != null && role.getEpoch() == append.epoch()) {
+      role.onAppend(append);
+    }
+  }
+
+  void onNotice(int senderId, Notice notice) {
+    if (notice.epoch() > getEpoch()) {
+      earlyNotices.put(senderId, notice);
+      return;
+    }
+    if (ownerRole != null && notice.epoch() == getEpoch()) {
+      ownerRole.getStream().onNotice(senderId);
+    }
+    CommitTracker tracker = notice.epoch() == getEpoch() ? commits : previousCommits;
+    if (tracker != null) {
+      tracker.addNotice(senderId, notice);
+    }
+  }
+
+  private void onCommit(Commit commit) {
+    storedLog.getRecentUpdates().markSaved(commit.position().index(), commit.savedAtMillis());
+    if (standbyRole != null && standbyRole.getEpoch() == commit.position().epoch()) {
+      standbyRole.onCommit(commit.position());
+    } else {
+      logs.commitEntries(shard, commit.position());
+    }
+    OwnerRole owner = ownerRole != null ? ownerRole : previousOwnerRole;
+    if (owner != null) {
+      owner.onCommit(commit);
+    }
+  }
+
+  void onCopyAcknowledgement(int senderId, CopyAcknowledgement message) {
+    if (copies != null && message.epoch() == getEpoch()) {
+      copies.onAcknowledgement(senderId, message);
+      if (standbyRole != null) {
+        standbyRole.onCopyAcknowledgement(senderId, message.position());
+      }
+    }
+  }
+
+  void onTransferRejection(int senderId, TransferRejection rejection) {
+    if (ownerRole != null) {
+      // A new attempt takes the log as it is now.
+      ownerRole.flushChanges();
+      ownerRole.getStream().onRejection(senderId, rejection);
+      if (ownerRole.getStream().hasFailed(senderId)) {
+        onStreamEnded(senderId);
+      }
+    }
+    if (copies != null) {
+      copies.onRejection(senderId, rejection);
+    }
+  }
+
+  /** The standby has sealed, or messages between it and this owner were discarded. */
+  void onStreamEnded(int standbyId) {
+    if (ownerRole != null && Objects.requireNonNull(grant).getMemberIds().contains(standbyId)) {
+      brokenStandbyIds.add(standbyId);
+      ownerRole.stopSequencing();
+    }
+  }
+
+  void onSessionReset(int peerId) {
+    receiver.onSessionReset(peerId);
+    onStreamEnded(peerId);
+    if (standbyRole != null) {
+      standbyRole.onSessionReset(peerId);
+    }
+    if (copies != null) {
+      copies.onSessionReset(peerId);
+    }
+  }
+
+  void runDueTasks(long nowMillis) {
+    if (!waitingRequests.isEmpty()) {
+      // On a radio's link, one shard's backlog would delay the start of the other shards' epochs.
+      waitingRequests.releaseRequests(
+          mustRequestsWait()
+              || (ownerRole != null
+                  && !ownerRole.isInstalled()
+                  && membership.hasRadioEnd(partners.get(0).postId())));
+    }
+    if (ownerRole != null) {
+      ownerRole.runDueTasks(nowMillis);
+    }
+    if (copies != null && !copies.isEmpty()) {
+      copies.runDueTasks();
+    }
+    if (nowMillis >= previousOwnerEndMillis) {
+      resignPreviousOwner();
+    }
+  }
+
+  /** Samples the shard's progress, for placement and for transfers. */
+  void recordProgress() {
+    estimator.sampleWatermark();
+    if (ownerRole != null) {
+      membership
+          .getShardRates()
+          .recordIndex(shard, storedLog.getLog().getIndex(), membership.getClusterTimeMillis());
+    }
+  }
+
+  LogSummary createSummary(long firstIncarnationNumber) {
+    return new LogSummary(
+        shard,
+        getEpoch(),
+        localPost.getIncarnation().number(),
+        firstIncarnationNumber,
+        storedLog.getPosition(),
+        factory
+            .getCleanStops()
+            .includesMember(Objects.requireNonNull(grant), localPost.getPostId()));
+  }
+
+  /** Requests that have followed a proposal wait at its owner until the vote ends. */
   void submitRequests(ShardRequests requests, Consumer<List<Result>> onResults) {
-    if ((hasProposed() ? !isSequencing() : !waitingRequests.isEmpty())
-        && waitingRequestCount < MAX_WAITING_REQUEST_COUNT
-        && membership.hasQuorumContact()) {
-      // Requests wait this long for a proposal of this post to be decided.
-      waitingRequests.add(
-          new WaitingRequests(
-              requests, onResults, clock.getMonotonicMillis() + TimeBase.VOTE_BOUND_MILLIS));
-      waitingRequestCount += requests.getCount();
+    if ((!waitingRequests.isEmpty() || mustRequestsWait()) && membership.hasQuorumContact()) {
+      waitingRequests.addRequests(requests, onResults);
     } else {
       sequenceOrRefuse(requests, onResults);
     }
   }
 
-  void expireWaitingRequests() {
-    while (!waitingRequests.isEmpty()
-        && waitingRequests.getFirst().deadlineMillis() <= clock.getMonotonicMillis()) {
-      WaitingRequests waiting = removeWaitingRequests();
-      sequenceOrRefuse(waiting.requests(), waiting.onResults());
-    }
+  private boolean mustRequestsWait() {
+    return (proposer.expectsOwnership() || awaitsCandidate()) && !isSequencing();
   }
 
-  /** A search would skip these epochs, so the next proposal omits them. */
-  void recordUninstalledEpochs(int senderId, LogSummary summary) {
-    Incarnation sender = new Incarnation(senderId, summary.incarnationNumber());
-    getOwnedPredecessors().stream()
-        .filter(pair -> pair.standby().equals(sender) && summary.logEpoch() < pair.epoch())
-        .forEach(uninstalledPairs::add);
-  }
-
-  List<Pair> getOwnedPredecessors() {
-    return Objects.requireNonNull(grant).predecessors().stream()
-        .filter(pair -> pair.owner().equals(localPost.getIncarnation()))
-        .toList();
-  }
-
-  LogSummary createSummary() {
-    return new LogSummary(
-        shard,
-        getEpoch(),
-        localPost.getIncarnation().number(),
-        consensus.getDiskIdentity().firstIncarnationNumber(),
-        standbyRole == null || standbyRole.isSealed(),
-        storedLog.getEpoch(),
-        storedLog.getLog().getIndex(),
-        factory
-            .getCleanStops()
-            .findEpochs(grant == null ? List.of() : getLineage(grant), localPost.getPostId()));
-  }
-
-  /** This post can learn that its proposal won from a later grant's predecessors. */
-  private void updateLog(Grant newGrant) {
-    int proposedEpoch = proposal == null ? 0 : proposal.epoch();
-    Incarnation local = localPost.getIncarnation();
-    if (proposal != null
-        && getLineage(newGrant).stream()
-            .anyMatch(pair -> pair.epoch() == proposedEpoch && pair.owner().equals(local))) {
-      boolean hasNewVersions =
-          newGrant.epoch() == proposedEpoch
-              && proposal
-                  .log()
-                  .enterGeneration(
-                      newGrant, factory.getSettings(), membership.getClusterTimeMillis());
-      if (!hasNewVersions && storedLog.isStored(proposal.log())) {
-        storedLog.continueLog(proposedEpoch);
-      } else {
-        storedLog.replaceLog(proposedEpoch, proposal.log());
-      }
-    } else if (!mayNeedLog(newGrant, local.postId())) {
-      storedLog.deleteLog();
-    }
+  /** Updates that are sequenced now would have to be copied too, and be saved no sooner. */
+  private boolean awaitsCandidate() {
+    return ownerRole != null && getCopies().isUrgent();
   }
 
   private boolean isSequencing() {
-    if (ownerRole == null || grant == null || ownerRole.isStopped()) {
+    if (ownerRole == null || ownerRole.isStopped() || awaitsCandidate()) {
       return false;
     }
-    long silenceMillis = partnerMonitor.getSuspectedMillis(grant.standby());
+    long silenceMillis = 0;
+    for (Incarnation standby : partners) {
+      silenceMillis = Math.max(silenceMillis, partnerMonitor.getSuspectedMillis(standby));
+    }
     // An owner keeps sequencing for this long while it replaces a silent standby.
-    return silenceMillis == 0 || (hasProposed() && silenceMillis < TimeBase.VOTE_BOUND_MILLIS);
+    return silenceMillis == 0
+        || ((hasProposed() || ownerRole.isReplacingStandby())
+            && silenceMillis < TimeBase.VOTE_BOUND_MILLIS);
   }
 
   private void sequenceOrRefuse(ShardRequests requests, Consumer<List<Result>> onResults) {
@@ -398,11 +485,5 @@ final class ShardMember {
             : RefusalDetail.Template.NO_OWNER.createRefusal(
                 RefusalReason.OWNER_UNREACHABLE, shard, getEpoch());
     onResults.accept(Collections.nCopies(requests.getCount(), refusal));
-  }
-
-  private WaitingRequests removeWaitingRequests() {
-    WaitingRequests waiting = waitingRequests.removeFirst();
-    waitingRequestCount -= waiting.requests().getCount();
-    return waiting;
   }
 }

@@ -1,16 +1,17 @@
 package org.trackpicture.core.ownership;
 
 import java.util.List;
-import java.util.function.Function;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.facts.ShardRecord;
 import org.trackpicture.core.facts.ShardRecords;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.replication.log.LogEntry;
+import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
+import org.trackpicture.core.wire.Signed;
 
 /** The messages of package {@code ownership}. */
 final class ShardMessages {
@@ -38,87 +39,49 @@ final class ShardMessages {
     }
   }
 
-  /** A message that consists of its type: a handoff acceptance, or the rejection of a reference. */
-  record Notice(MessageType type, int shard, int epoch) implements ShardMessage {
+  /** The sender has sealed the epoch of {@code grant}. */
+  record SealNotice(Grant grant) implements GrantMessage {
     @Override
     public MessageType getType() {
-      return type;
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeUnsigned(shard).writeUnsigned(epoch);
-    }
-
-    static Function<ByteReader, Notice> createReader(MessageType type) {
-      return reader -> new Notice(type, reader.readUnsignedInt(), reader.readUnsignedInt());
+      return MessageType.SEAL_NOTICE;
     }
   }
 
-  /** A message of a type and a grant: a log query, a handoff offer or a seal notice. */
-  record GrantOnlyMessage(MessageType type, Grant grant) implements GrantMessage {
+  /** Requests a {@link LogSummary}. */
+  record LogQuery(Grant grant) implements GrantMessage {
     @Override
     public MessageType getType() {
-      return type;
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      grant.writeTo(writer);
-    }
-
-    static Function<ByteReader, GrantOnlyMessage> createReader(MessageType type) {
-      return reader -> new GrantOnlyMessage(type, Grant.readFrom(reader));
-    }
-  }
-
-  /** Part of the whole shard with which the owner of {@code pair} has proposed itself. */
-  record ProposedLog(Grant proposal, SnapshotPart part) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.PROPOSED_LOG;
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      proposal.writeTo(writer);
-      part.writeTo(writer);
-    }
-
-    static ProposedLog readFrom(ByteReader reader) {
-      return new ProposedLog(Grant.readFrom(reader), SnapshotPart.readFrom(reader));
-    }
-  }
-
-  /** Part of the changes between the {@link ProposedLog} and the start of the decided epoch. */
-  record Install(Grant grant, SnapshotPart part) implements GrantMessage {
-    @Override
-    public MessageType getType() {
-      return MessageType.INSTALL;
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      grant.writeTo(writer);
-      part.writeTo(writer);
-    }
-
-    static Install readFrom(ByteReader reader) {
-      return new Install(Grant.readFrom(reader), SnapshotPart.readFrom(reader));
+      return MessageType.LOG_QUERY;
     }
   }
 
   /**
-   * The owner's next batch: the entries that every follower gets, and what only the pair needs.
+   * The sender has proposed a grant that names the receiver.
+   *
+   * @param isDelegated whether the receiver is asked to run the vote
+   */
+  record ProposalNotice(Grant proposal, boolean isDelegated) implements Message {
+    @Override
+    public MessageType getType() {
+      return MessageType.PROPOSAL_NOTICE;
+    }
+  }
+
+  /**
+   * The owner's next batch: the entries that every follower gets, and what only the members need.
    *
    * @param tags the {@link ShardRequests#tag}s of its updates
+   * @param gateIds the candidates that must sync it before the first standby gives notice
+   * @param commitIndex the last index that the owner knows to be saved in this epoch, or -1
    */
   record Append(
       int shard,
       List<LogEntry> entries,
       List<ShardRecord> records,
       List<String> collectedIds,
-      List<Integer> tags)
+      List<Integer> tags,
+      List<Integer> gateIds,
+      long commitIndex)
       implements ShardMessage {
     LogEntry getLastEntry() {
       return entries.get(entries.size() - 1);
@@ -139,48 +102,39 @@ final class ShardMessages {
       ShardRecords.writeRecords(
               records, writer.writeUnsigned(shard).writeList(entries, LogEntry::writeTo))
           .writeList(collectedIds, (id, output) -> output.writeString(id))
-          .writeList(tags, (tag, output) -> output.writeUnsigned(tag));
+          .writeList(tags, (tag, output) -> output.writeUnsigned(tag))
+          .writeList(gateIds, (postId, output) -> output.writeUnsigned(postId))
+          .writeUnsigned(commitIndex < 0 ? 0 : getLastEntry().end().index() - commitIndex);
     }
 
     static Append readFrom(ByteReader reader) {
-      Append append =
-          new Append(
-              reader.readUnsignedInt(),
-              reader.readList(LogEntry::readFrom),
-              ShardRecords.readRecords(reader),
-              reader.readList(ByteReader::readString),
-              reader.readList(ByteReader::readUnsignedInt));
-      if (append.entries.isEmpty()) {
-        throw new MalformedDataException("append to shard " + append.shard + " has no entries");
+      int shard = reader.readUnsignedInt();
+      List<LogEntry> entries = reader.readList(LogEntry::readFrom);
+      if (entries.isEmpty()) {
+        throw new MalformedDataException("append to shard " + shard + " has no entries");
       }
-      return append;
+      List<ShardRecord> records = ShardRecords.readRecords(reader);
+      List<String> collectedIds = reader.readList(ByteReader::readString);
+      List<Integer> tags = reader.readList(ByteReader::readUnsignedInt);
+      List<Integer> gateIds = reader.readList(ByteReader::readUnsignedInt);
+      long unsavedCount = reader.readUnsigned();
+      long endIndex = entries.get(entries.size() - 1).end().index();
+      return new Append(
+          shard,
+          entries,
+          records,
+          collectedIds,
+          tags,
+          gateIds,
+          unsavedCount == 0 ? -1 : endIndex - unsavedCount);
     }
   }
 
-  /**
-   * The last entries before an epoch or a handoff, which its standby serves once it is installed.
-   */
-  record LogTail(int shard, List<LogEntry> entries) implements Message {
+  /** A standby has synced the log of {@code epoch} up to {@code index}, at that cluster time. */
+  record Notice(int shard, int epoch, long index, long syncedAtMillis) implements Message {
     @Override
     public MessageType getType() {
-      return MessageType.LOG_TAIL;
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeUnsigned(shard).writeList(entries, LogEntry::writeTo);
-    }
-
-    static LogTail readFrom(ByteReader reader) {
-      return new LogTail(reader.readUnsignedInt(), reader.readList(LogEntry::readFrom));
-    }
-  }
-
-  /** The standby has saved the log up to {@code index}. */
-  record Acknowledgement(int shard, int epoch, long index, long savedAtMillis) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.ACKNOWLEDGEMENT;
+      return MessageType.NOTICE;
     }
 
     @Override
@@ -189,11 +143,11 @@ final class ShardMessages {
           .writeUnsigned(shard)
           .writeUnsigned(epoch)
           .writeUnsigned(index)
-          .writeSigned(savedAtMillis);
+          .writeSigned(syncedAtMillis);
     }
 
-    static Acknowledgement readFrom(ByteReader reader) {
-      return new Acknowledgement(
+    static Notice readFrom(ByteReader reader) {
+      return new Notice(
           reader.readUnsignedInt(),
           reader.readUnsignedInt(),
           reader.readUnsigned(),
@@ -201,88 +155,31 @@ final class ShardMessages {
     }
   }
 
-  /** Part of the final log of an owner that has stopped sequencing for a handoff. */
-  record HandoffLog(int shard, int epoch, boolean installed, SnapshotPart part)
-      implements ShardMessage {
-    @Override
-    public MessageType getType() {
-      return MessageType.HANDOFF_LOG;
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      part.writeTo(writer.writeUnsigned(shard).writeUnsigned(epoch).writeBoolean(installed));
-    }
-
-    static HandoffLog readFrom(ByteReader reader) {
-      return new HandoffLog(
-          reader.readUnsignedInt(),
-          reader.readUnsignedInt(),
-          reader.readBoolean(),
-          SnapshotPart.readFrom(reader));
-    }
-  }
-
   /**
    * What a post holds of a shard.
    *
-   * @param sealed false only while the sender is the standby of {@code epoch} and has not sealed
    * @param firstIncarnationNumber see {@link DiskIdentity}
+   * @param hasStoppedCleanly whether its disk has the last record of the member at that post
    */
   record LogSummary(
       int shard,
       int epoch,
       long incarnationNumber,
       long firstIncarnationNumber,
-      boolean sealed,
-      int logEpoch,
-      long logIndex,
-      List<Integer> cleanlyStoppedEpochs)
+      LogPosition position,
+      boolean hasStoppedCleanly)
       implements ShardMessage {
     @Override
     public MessageType getType() {
       return MessageType.LOG_SUMMARY;
     }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer
-          .writeUnsigned(shard)
-          .writeUnsigned(epoch)
-          .writeUnsigned(incarnationNumber)
-          .writeUnsigned(firstIncarnationNumber);
-      writer.writeBoolean(sealed).writeUnsigned(logEpoch).writeUnsigned(logIndex);
-      writer.writeList(cleanlyStoppedEpochs, (value, output) -> output.writeUnsigned(value));
-    }
-
-    static LogSummary readFrom(ByteReader reader) {
-      return new LogSummary(
-          reader.readUnsignedInt(),
-          reader.readUnsignedInt(),
-          reader.readUnsigned(),
-          reader.readUnsigned(),
-          reader.readBoolean(),
-          reader.readUnsignedInt(),
-          reader.readUnsigned(),
-          reader.readList(ByteReader::readUnsignedInt));
-    }
   }
 
   /** Requests the receiver's state of a shard, if its index is above {@code knownIndex}. */
-  record ReplicaQuery(Grant grant, long knownIndex) implements GrantMessage {
+  record ReplicaQuery(Grant grant, @Signed long knownIndex) implements GrantMessage {
     @Override
     public MessageType getType() {
       return MessageType.REPLICA_QUERY;
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      grant.writeTo(writer);
-      writer.writeSigned(knownIndex);
-    }
-
-    static ReplicaQuery readFrom(ByteReader reader) {
-      return new ReplicaQuery(Grant.readFrom(reader), reader.readSigned());
     }
   }
 
@@ -311,43 +208,19 @@ final class ShardMessages {
   }
 
   /** A standby's request for a {@link RoleAnswer}, with its own monotonic time. */
-  record RoleQuery(long sentMillis) implements Message {
+  record RoleQuery(@Signed long sentMillis) implements Message {
     @Override
     public MessageType getType() {
       return MessageType.ROLE_QUERY;
     }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeSigned(sentMillis);
-    }
-
-    static RoleQuery readFrom(ByteReader reader) {
-      return new RoleQuery(reader.readSigned());
-    }
   }
 
-  /** The {@code shards} in which the sender is the owner and is not replacing the receiver. */
-  record RoleAnswer(long sentMillis, long excessDelayMillis, List<Integer> shards)
+  /** The {@code shards} in which the sender is a member and is not replacing the receiver. */
+  record RoleAnswer(@Signed long sentMillis, long excessDelayMillis, List<Integer> shards)
       implements Message {
     @Override
     public MessageType getType() {
       return MessageType.ROLE_ANSWER;
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer
-          .writeSigned(sentMillis)
-          .writeUnsigned(excessDelayMillis)
-          .writeList(shards, (shard, output) -> output.writeUnsigned(shard));
-    }
-
-    static RoleAnswer readFrom(ByteReader reader) {
-      return new RoleAnswer(
-          reader.readSigned(),
-          reader.readUnsignedInt(),
-          reader.readList(ByteReader::readUnsignedInt));
     }
   }
 }

@@ -1,214 +1,187 @@
 package org.trackpicture.core.ownership;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.TaskQueue;
-import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
-import org.trackpicture.core.ownership.ShardMessages.Acknowledgement;
 import org.trackpicture.core.ownership.ShardMessages.Append;
-import org.trackpicture.core.ownership.ShardMessages.GrantOnlyMessage;
-import org.trackpicture.core.ownership.ShardMessages.Install;
+import org.trackpicture.core.ownership.ShardMessages.Notice;
+import org.trackpicture.core.ownership.ShardMessages.SealNotice;
 import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.replication.log.LogEntry;
+import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.replication.log.LogReader;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
- * A shard's standby for one epoch: the commit point and the publisher.
+ * A standby for one epoch: it syncs the owner's entries and gives notice of them. The first standby
+ * also publishes the shard.
  *
  * <p>The seal needs no record on disk, because a restarted process never resumes a role.
  */
 final class StandbyRole {
-  private record Installation(ShardLog log, LogBatch snapshot, LogReader reader) {}
+  /** A synced index, of which the standby gives notice once {@code gateIds} have synced it too. */
+  private record SyncedIndex(long index, List<Integer> gateIds) {}
 
   private final LongSupplier clusterClock;
+  private final Background background;
   private final Counters counters;
   private final ClusterSettings settings;
   private final Messenger messenger;
   private final RecordLog recordLog;
   private final Dissemination dissemination;
   private final StoredLog storedLog;
+  private final CommitTracker commits;
   private final Grant grant;
-  private final ProposedLogs proposedLogs;
-  private @Nullable SnapshotAssembler assembler;
+  private final int standbyIndex;
+
+  // The owner limits its unsaved entries, and with them these queues.
+  private final List<Append> waitingAppends = new ArrayList<>();
+  private final ArrayDeque<SyncedIndex> unnoticedIndexes = new ArrayDeque<>();
+
+  /** By candidate. The owner's value holds for all of them. */
+  private final Map<Integer, Long> copiedIndexesByPost = new HashMap<>();
+
   private @Nullable LogReader reader;
 
-  /** Null until the installation is durable. */
-  private @Nullable TaskQueue publications;
+  /** After the epoch, a copy can take the stored log past the entries that {@code reader} knows. */
+  private LogPosition readPosition = LogPosition.NONE;
 
-  private boolean sealed;
-  private boolean ended;
+  /** The log at the start of the epoch, until the first standby publishes it. */
+  private @Nullable LogBatch startSnapshot;
+
+  private @Nullable TaskQueue publications;
+  private @Nullable Notice lastNotice;
+  private boolean isSealed;
+  private boolean hasEnded;
 
   StandbyRole(
       LongSupplier clusterClock,
+      Background background,
       Counters counters,
       ClusterSettings settings,
       Messenger messenger,
       RecordLog recordLog,
       Dissemination dissemination,
       StoredLog storedLog,
-      ProposedLogs proposedLogs,
-      Grant grant) {
+      CommitTracker commits,
+      Grant grant,
+      int standbyIndex) {
     this.clusterClock = clusterClock;
+    this.background = background;
     this.counters = counters;
     this.settings = settings;
     this.messenger = messenger;
     this.recordLog = recordLog;
     this.dissemination = dissemination;
     this.storedLog = storedLog;
+    this.commits = commits;
     this.grant = grant;
-    this.proposedLogs = proposedLogs;
+    this.standbyIndex = standbyIndex;
   }
 
-  /** Returns whether this post holds the owner's log of this epoch, synced or not. */
-  boolean hasLog() {
-    return storedLog.getEpoch() == grant.epoch();
+  int getEpoch() {
+    return grant.epoch();
   }
 
+  /** Returns whether this post has given notice of the start of the epoch. */
   boolean isInstalled() {
-    return publications != null;
+    return lastNotice != null;
   }
 
   boolean isSealed() {
-    return sealed;
+    return isSealed;
   }
 
-  /** Fences the owner: it can save nothing more in this epoch. */
+  /** Fences the owner: it can save nothing in this epoch that this post's log lacks. */
   void sealLog() {
-    if (!sealed) {
-      adoptProposedLog();
-      sealed = true;
+    if (!isSealed && !hasEnded) {
+      isSealed = true;
+      waitingAppends.clear();
       counters.incrementCounter("sealed_epochs");
       sendSealNotice();
     }
   }
 
   /**
-   * The reset can have discarded an earlier notice, and an owner that does not yet know the grant
-   * ignores the reset.
+   * The reset can have discarded entries or notices, and an owner that does not yet know the grant
+   * ignores it.
    */
-  void onSessionReset() {
-    if (sealed) {
+  void onSessionReset(int peerId) {
+    if (peerId != grant.owner().postId()) {
+      if (lastNotice != null && grant.getMemberIds().contains(peerId)) {
+        messenger.sendToMember(peerId, lastNotice);
+      }
+    } else if (isSealed) {
       sendSealNotice();
     } else {
       sealLog();
     }
   }
 
+  private void sendSealNotice() {
+    messenger.sendToMember(grant.owner().postId(), new SealNotice(grant));
+  }
+
+  /** Call it once the stored log is the one from which the owner has started this epoch. */
+  void onEpochStored() {
+    LogBatch snapshot = storedLog.getLog().createSnapshot();
+    readPosition = storedLog.getPosition();
+    startSnapshot = standbyIndex == 0 ? snapshot : null;
+    giveNoticeAfterSync(snapshot.index(), List.of());
+    new TaskQueue(background)
+        .addTask(
+            () -> new LogReader(settings.precision(), snapshot.states()),
+            newReader -> {
+              reader = newReader;
+              List<Append> appends = List.copyOf(waitingAppends);
+              waitingAppends.clear();
+              appends.forEach(this::onAppend);
+            });
+  }
+
   /**
-   * An epoch that ends before its installation has saved nothing itself. If the previous one could
-   * save nothing after the proposal, the proposed copy holds every saved update, and this post can
-   * take over without the proposer.
+   * After the end of the epoch an entry is still stored, without a notice. The next epoch can then
+   * start without a transfer, although its grant has overtaken that entry.
    */
-  private void adoptProposedLog() {
-    if (!hasLog() && grant.hasFinalProposedLog()) {
-      SnapshotAssembler copy = proposedLogs.findCopy(grant.pair());
-      ShardLog log = copy == null ? null : copy.findCompleteLog();
-      proposedLogs.removeCopy(grant.pair());
-      if (log != null) {
-        storedLog.adoptProposedCopy(grant.epoch(), log);
+  void onAppend(Append append) {
+    dissemination.getLogs().addEntries(grant.shard(), append.entries());
+    if (isSealed) {
+      counters.incrementCounter("stale_epoch_rejections");
+    } else if (reader == null) {
+      waitingAppends.add(append);
+    } else if (!append.entries().get(0).previous().equals(readPosition)
+        || !readPosition.equals(storedLog.getPosition())) {
+      sealLog();
+    } else {
+      try {
+        storeBatch(decodeBatch(append), append);
+      } catch (MalformedDataException exception) {
+        counters.incrementCounter("malformed_messages");
+        sealLog();
       }
     }
   }
 
-  private void sendSealNotice() {
-    messenger.sendToMember(
-        grant.owner().postId(), new GrantOnlyMessage(MessageType.SEAL_NOTICE, grant));
-  }
-
-  void onInstall(Install install) {
-    assembler = proposedLogs.findCopy(grant.pair());
-    if (assembler == null || hasLog()) {
-      sealLog();
-      return;
-    }
-    SnapshotAssembler copy = assembler;
-    copy.addPart(install.part());
-    copy.prepareIfComplete(this::prepareInstallation, this::installLog);
-  }
-
-  /** Runs in the background. */
-  private Installation prepareInstallation(ShardLog log) {
-    LogBatch snapshot = log.createSnapshot();
-    return new Installation(log, snapshot, new LogReader(settings.precision(), snapshot.states()));
-  }
-
-  private void installLog(Installation installation) {
-    if (sealed || ended) {
-      return;
-    }
-    LogBatch snapshot = installation.snapshot();
-    assembler = null;
-    proposedLogs.removeCopy(grant.pair());
-    reader = installation.reader();
-    storedLog.replaceLog(grant.epoch(), installation.log());
-    commitAfterSync(
-        snapshot,
-        () ->
-            publications =
-                dissemination.installShard(
-                    grant.shard(),
-                    grant.epoch(),
-                    snapshot.index(),
-                    snapshot.versionFloor(),
-                    snapshot.states()));
-  }
-
-  /** An append waits for the installation. After a rejection, the owner sends it again. */
-  void onAppend(Append append) {
-    SnapshotAssembler copy = assembler;
-    if (copy == null) {
-      applyAppend(append);
-      return;
-    }
-    copy.runAfterParts(
-        () -> {
-          if (!copy.isRejected() && !ended) {
-            applyAppend(append);
-          }
-        });
-  }
-
-  private void applyAppend(Append append) {
-    if (!hasLog() || append.entries().get(0).previous().index() != storedLog.getLog().getIndex()) {
-      sealLog();
-    }
-    if (sealed) {
-      counters.incrementCounter("stale_epoch_rejections");
-      return;
-    }
-    LogBatch batch;
-    try {
-      batch = decodeBatch(append);
-    } catch (MalformedDataException exception) {
-      counters.incrementCounter("malformed_messages");
-      sealLog();
-      return;
-    }
-    List<TrackState> replacedStates = storedLog.getLog().applyBatch(batch);
-    storedLog.storeBatch(batch, replacedStates, append.tags());
-    commitAfterSync(
-        batch,
-        () -> {
-          dissemination.getLogs().addEntries(grant.shard(), append.entries());
-          Objects.requireNonNull(publications).addAction(() -> publishEntries(append));
-        });
-  }
-
-  private void publishEntries(Append append) {
-    // A standby whose log fails the owner's digest cannot publish, so the epoch must end.
-    if (!dissemination.getLogs().commitEntries(grant.shard(), append.getLastEntry().end())) {
-      sealLog();
-    }
+  private void storeBatch(LogBatch batch, Append append) {
+    storedLog.storeBatch(batch, storedLog.getLog().applyBatch(batch), append.tags());
+    readPosition = storedLog.getPosition();
+    // The owner's commit bypasses a cut path between the standbys.
+    commits.addCommit(append.commitIndex(), clusterClock.getAsLong());
+    giveNoticeAfterSync(batch.index(), standbyIndex == 0 ? append.gateIds() : List.of());
   }
 
   private LogBatch decodeBatch(Append append) {
@@ -224,25 +197,81 @@ final class StandbyRole {
         last.end().index(), last.versionFloor(), states, append.records(), append.collectedIds());
   }
 
+  private void giveNoticeAfterSync(long index, List<Integer> gateIds) {
+    recordLog.runAfterSync(
+        () -> {
+          unnoticedIndexes.add(new SyncedIndex(index, gateIds));
+          sendDueNotice();
+        });
+  }
+
+  void onCopyAcknowledgement(int senderId, LogPosition position) {
+    if (position.epoch() == grant.epoch()) {
+      copiedIndexesByPost.merge(senderId, position.index(), Math::max);
+      sendDueNotice();
+    }
+  }
+
+  private boolean passesGate(SyncedIndex synced) {
+    IntPredicate hasCopied =
+        postId -> copiedIndexesByPost.getOrDefault(postId, -1L) >= synced.index();
+    return synced.gateIds().stream().allMatch(hasCopied::test)
+        || hasCopied.test(grant.owner().postId());
+  }
+
+  /** A seal stops no notice of what the log held before it, since a copy has that too. */
+  private void sendDueNotice() {
+    long index = -1;
+    while (!unnoticedIndexes.isEmpty() && passesGate(unnoticedIndexes.getFirst())) {
+      index = unnoticedIndexes.removeFirst().index();
+    }
+    if (index < 0 || hasEnded) {
+      return;
+    }
+    Notice notice = new Notice(grant.shard(), grant.epoch(), index, clusterClock.getAsLong());
+    lastNotice = notice;
+    int localId = grant.standbys().get(standbyIndex).postId();
+    grant.getMemberIds().stream()
+        .filter(postId -> postId != localId)
+        .forEach(postId -> messenger.sendToMember(postId, notice));
+    dissemination
+        .getLogs()
+        .publishNotice(grant, standbyIndex, new LogPosition(grant.epoch(), index));
+    commits.addNotice(localId, notice);
+  }
+
+  /** Applies the saved {@code position} of this epoch to the replica. */
+  void onCommit(LogPosition position) {
+    LogBatch snapshot = startSnapshot;
+    if (snapshot != null) {
+      startSnapshot = null;
+      publications =
+          dissemination.installShard(
+              grant.shard(),
+              grant.epoch(),
+              snapshot.index(),
+              snapshot.versionFloor(),
+              snapshot.states());
+    }
+    if (publications == null) {
+      dissemination.getLogs().commitEntries(grant.shard(), position);
+      return;
+    }
+    publications.addAction(
+        () -> {
+          // A standby whose log fails the owner's digest cannot publish, so the epoch must end.
+          if (!dissemination.getLogs().commitEntries(grant.shard(), position)) {
+            sealLog();
+          }
+        });
+  }
+
   void resignRole() {
-    ended = true;
+    hasEnded = true;
+    startSnapshot = null;
     if (publications != null) {
       publications.cancelSteps();
       dissemination.stopPublishing(grant.shard());
     }
-  }
-
-  private void commitAfterSync(LogBatch batch, Runnable publication) {
-    recordLog.runAfterSync(
-        () -> {
-          if (!ended) {
-            long savedAtMillis = clusterClock.getAsLong();
-            storedLog.getRecentUpdates().markSaved(batch.index(), savedAtMillis);
-            messenger.sendToMember(
-                grant.owner().postId(),
-                new Acknowledgement(grant.shard(), grant.epoch(), batch.index(), savedAtMillis));
-            publication.run();
-          }
-        });
   }
 }

@@ -1,119 +1,158 @@
 package org.trackpicture.core.ownership;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.host.Background;
+import org.trackpicture.core.cluster.Incarnation;
+import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.TaskQueue;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.Append;
-import org.trackpicture.core.ownership.ShardMessages.Install;
-import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
+import org.trackpicture.core.ownership.TransferMessages.TransferRejection;
 import org.trackpicture.core.replication.log.LogEntry;
 import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.replication.log.LogReplication;
 import org.trackpicture.core.replication.log.LogWriter;
-import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Precision;
 
-/**
- * What the owner of one epoch sends to its standby: the shard as of the proposal, while the vote
- * runs; the changes since then, once the grant is decided; and then each new batch.
- */
+/** What the owner of one epoch sends to its standbys: the log that it starts from, then batches. */
 final class StandbyStream {
   private record EpochStart(LogWriter writer, LogEntry entry) {}
 
-  private final Grant proposal;
-  private final int logEpoch;
   private final Precision precision;
+  private final Messenger messenger;
+  private final RecordLog recordLog;
   private final LogReplication logs;
-  private final SnapshotSender sender;
+  private final Grant grant;
 
-  /** Holds the first batches until the writer exists. */
-  private final TaskQueue encodingTasks;
+  /** Holds the first batches until the writer exists. Consecutive epochs share it. */
+  private final TaskQueue tasks;
+
+  /** The transfers to the standbys that have not given notice yet. */
+  private final Map<Integer, ShardSender> sendersByPost = new TreeMap<>();
 
   private @Nullable LogWriter writer;
-  private boolean isStandbyDetached;
+  private boolean hasEnded;
 
-  /**
-   * {@code logEpoch} is the epoch whose sequence {@code log} is a prefix of, or 0 if there is none.
-   */
   StandbyStream(
-      Background background,
       Precision precision,
+      Messenger messenger,
+      RecordLog recordLog,
       LogReplication logs,
-      SnapshotSender sender,
-      Grant proposal,
-      ShardLog log,
-      int logEpoch) {
-    this.logEpoch =
-        Generations.getGeneration(log.getIndex()) == proposal.generation() ? logEpoch : 0;
+      TaskQueue tasks,
+      Grant grant) {
     this.precision = precision;
+    this.messenger = messenger;
+    this.recordLog = recordLog;
     this.logs = logs;
-    this.sender = sender;
-    this.proposal = proposal;
-    encodingTasks = new TaskQueue(background);
-    sender.sendSnapshot(
-        log.createSnapshot().withoutTables(),
-        this.logEpoch,
-        part -> new ProposedLog(proposal, part));
+    this.tasks = tasks;
+    this.grant = grant;
   }
 
-  /** Completes the standby's copy of {@code log}. Call it once, after the proposal has won. */
-  void sendInstall(ShardLog log) {
-    LogBatch snapshot = log.createSnapshot().withoutTables();
-    encodingTasks.addTask(
-        () -> createEpochStart(snapshot),
+  /**
+   * Starts the epoch from {@code snapshot}. Once that is synced, {@code transferStarter} gets each
+   * standby and its source.
+   *
+   * @param logEpoch the epoch whose sequence {@code snapshot} is a prefix of, or 0 if there is none
+   * @param hasEntries accepts a standby that holds the last entries of {@code logEpoch}
+   */
+  void sendStart(
+      LogBatch snapshot,
+      int logEpoch,
+      Predicate<Incarnation> hasEntries,
+      BiFunction<Incarnation, ShardSender.Source, ShardSender> transferStarter) {
+    tasks.addTask(
+        () -> createEpochStart(snapshot, logEpoch),
         start -> {
           writer = start.writer();
-          if (logEpoch > 0) {
-            logs.addEntries(proposal.shard(), List.of(start.entry()));
-            sender.sendTail(start.entry().end());
+          List<LogEntry> startEntries = logEpoch > 0 ? List.of(start.entry()) : List.of();
+          logs.addEntries(grant.shard(), startEntries);
+          List<LogEntry> tail = logs.getTail(grant, start.entry().end());
+          for (Incarnation standby : grant.standbys()) {
+            ShardSender.Source source =
+                new ShardSender.Source(
+                    start.entry().previous(),
+                    snapshot,
+                    standby.equals(grant.standby()) && !hasEntries.test(standby)
+                        ? tail
+                        : startEntries);
+            recordLog.runAfterSync(
+                () -> {
+                  if (!hasEnded) {
+                    sendersByPost.put(standby.postId(), transferStarter.apply(standby, source));
+                  }
+                });
           }
-          sender.sendSnapshot(snapshot, logEpoch, part -> new Install(proposal, part));
         });
   }
 
-  private EpochStart createEpochStart(LogBatch snapshot) {
-    LogPosition start = new LogPosition(proposal.epoch(), snapshot.index());
+  private EpochStart createEpochStart(LogBatch snapshot, int logEpoch) {
+    LogPosition start = new LogPosition(grant.epoch(), snapshot.index());
     LogWriter newWriter =
         new LogWriter(precision, start, snapshot.versionFloor(), snapshot.states());
     return new EpochStart(newWriter, newWriter.createEpochStart(logEpoch));
   }
 
-  void onRejection(int senderId, int epoch) {
-    if (epoch == proposal.epoch() && senderId == proposal.standby().postId()) {
-      sender.onRejection();
+  void onRejection(int senderId, TransferRejection rejection) {
+    ShardSender sender = sendersByPost.get(senderId);
+    if (sender != null) {
+      sender.onRejection(rejection);
     }
   }
 
-  void onInstalled() {
-    sender.releaseSnapshots();
-  }
-
-  /** Sends the standby none of the batches that follow this call. */
-  void detachStandby() {
-    encodingTasks.addAction(() -> isStandbyDetached = true);
-  }
-
-  /** Ends the transfer, because the proposal has lost or its epoch has ended. */
-  void stopSending() {
-    sender.stopSending();
-  }
-
-  void sendBatch(LogBatch batch, List<Integer> tags) {
-    encodingTasks.addAction(() -> encodeBatch(batch, tags));
-  }
-
-  private void encodeBatch(LogBatch batch, List<Integer> tags) {
-    List<LogEntry> entries =
-        logs.appendEntries(
-            proposal,
-            Objects.requireNonNull(writer)
-                .encodeBatch(batch.index(), batch.versionFloor(), batch.states()));
-    if (!isStandbyDetached) {
-      sender.sendMessage(
-          new Append(proposal.shard(), entries, batch.records(), batch.collectedIds(), tags));
+  /** Frees the snapshot, which {@code standbyId} has stored. */
+  void onNotice(int standbyId) {
+    ShardSender sender = sendersByPost.remove(standbyId);
+    if (sender != null) {
+      sender.stopSending();
     }
+  }
+
+  boolean hasFailed(int standbyId) {
+    ShardSender sender = sendersByPost.get(standbyId);
+    return sender != null && sender.hasFailed();
+  }
+
+  void runDueTasks() {
+    sendersByPost.values().forEach(ShardSender::runDueTasks);
+  }
+
+  /** Ends the transfers. The last batches still leave, so that the logs end at one position. */
+  void endEpoch() {
+    hasEnded = true;
+    sendersByPost.values().forEach(ShardSender::stopSending);
+    sendersByPost.clear();
+  }
+
+  /** See {@link Append} for the parameters. */
+  void sendBatch(LogBatch batch, List<Integer> tags, List<Integer> gateIds, long commitIndex) {
+    tasks.addAction(
+        () -> {
+          List<LogEntry> entries =
+              logs.appendEntries(
+                  grant,
+                  Objects.requireNonNull(writer)
+                      .encodeBatch(batch.index(), batch.versionFloor(), batch.states()));
+          Append append =
+              new Append(
+                  grant.shard(),
+                  entries,
+                  batch.records(),
+                  batch.collectedIds(),
+                  tags,
+                  gateIds,
+                  commitIndex);
+          // A notice makes an entry saved, so the entry must be on this disk first.
+          recordLog.runAfterSync(
+              () ->
+                  grant
+                      .standbys()
+                      .forEach(standby -> messenger.sendToMember(standby.postId(), append)));
+        });
   }
 }

@@ -8,6 +8,7 @@ import org.trackpicture.core.facts.LegacyTracks;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
+import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 
@@ -15,13 +16,18 @@ import org.trackpicture.core.wire.ByteReader;
  * The durable {@link ShardLog} of one shard, if this post holds one, and the epoch that it is of.
  */
 final class StoredLog {
+  interface BatchListener {
+    void onBatchStored(LogPosition previous, LogBatch batch, List<Integer> tags);
+  }
+
   private final int shard;
   private final RecordLog recordLog;
   private final Clock clock;
   private ShardLog log = new ShardLog();
   private RecentUpdates recentUpdates;
-  private int epoch;
-  private boolean isProposedCopy;
+
+  private LogPosition position = LogPosition.NONE;
+  private BatchListener batchListener = (previous, batch, tags) -> {};
 
   StoredLog(int shard, RecordLog recordLog, Clock clock) {
     this.clock = clock;
@@ -35,51 +41,39 @@ final class StoredLog {
   }
 
   /**
-   * Returns the last epoch that this post started as owner or installed as standby, or 0 without a
-   * log. The log holds every update that was saved in an earlier epoch.
+   * Returns the end of the last stored batch, synced or not, or {@link LogPosition#NONE} without a
+   * log. The log is a prefix of that epoch's sequence, and includes that epoch's start.
    */
-  int getEpoch() {
-    return epoch;
+  LogPosition getPosition() {
+    return position;
+  }
+
+  void setBatchListener(BatchListener batchListener) {
+    this.batchListener = batchListener;
   }
 
   RecentUpdates getRecentUpdates() {
     return recentUpdates;
   }
 
-  boolean isStored(ShardLog other) {
-    return epoch > 0 && other.equals(log);
+  void storeIfHigher(int logEpoch, ShardLog newLog) {
+    if (logEpoch > 0 && new LogPosition(logEpoch, newLog.getIndex()).isAfter(position)) {
+      replaceLog(logEpoch, newLog);
+    }
   }
 
   void replaceLog(int newEpoch, ShardLog newLog) {
-    if (!isStored(newLog)) {
-      recentUpdates = new RecentUpdates(clock.getMonotonicMillis());
-    }
-    epoch = newEpoch;
-    isProposedCopy = false;
+    recentUpdates = new RecentUpdates(clock.getMonotonicMillis());
+    position = new LogPosition(newEpoch, newLog.getIndex());
     log = newLog;
     recordLog.appendLargeRecord(getSnapshotRecord());
   }
 
   /** Starts {@code newEpoch} with the log that is stored already. */
   void continueLog(int newEpoch) {
-    epoch = newEpoch;
-    isProposedCopy = false;
+    position = new LogPosition(newEpoch, log.getIndex());
     recordLog.appendRecord(
         RecordType.LOG_EPOCH, writer -> writer.writeUnsigned(shard).writeUnsigned(newEpoch));
-  }
-
-  /** Stores the copy that came with the proposal of {@code newEpoch}, which was never installed. */
-  void adoptProposedCopy(int newEpoch, ShardLog copy) {
-    replaceLog(newEpoch, copy);
-    isProposedCopy = true;
-  }
-
-  /**
-   * Returns the epoch whose sequence the log is a prefix of, or 0 if it can end before that epoch's
-   * start.
-   */
-  int getSequenceEpoch() {
-    return isProposedCopy ? 0 : epoch;
   }
 
   /** Stores {@code batch}, which the caller has applied to the log. */
@@ -87,10 +81,13 @@ final class StoredLog {
     recentUpdates.addBatch(batch, replacedStates, tags, clock.getMonotonicMillis());
     recordLog.appendRecord(
         RecordType.LOG_BATCH, writer -> batch.writeTo(writer.writeUnsigned(shard)));
+    LogPosition previous = position;
+    position = new LogPosition(previous.epoch(), batch.index());
+    batchListener.onBatchStored(previous, batch, tags);
   }
 
   void deleteLog() {
-    if (epoch > 0) {
+    if (position.epoch() > 0) {
       recordLog.appendRecord(RecordType.LOG_DELETION, writer -> writer.writeUnsigned(shard));
       clearLog();
     }
@@ -98,7 +95,7 @@ final class StoredLog {
 
   Supplier<byte[]> getSnapshotRecord() {
     LogBatch snapshot = log.createSnapshot();
-    int snapshotEpoch = epoch;
+    int snapshotEpoch = position.epoch();
     return () ->
         RecordLog.encodeRecord(
             RecordType.LOG_SNAPSHOT,
@@ -111,6 +108,7 @@ final class StoredLog {
       ByteReader reader,
       ClusterSettings settings,
       Consumer<TrackState> onReplaced) {
+    int epoch = position.epoch();
     switch (type) {
       case LOG_SNAPSHOT -> {
         epoch = reader.readUnsignedInt();
@@ -124,13 +122,17 @@ final class StoredLog {
       }
       case LEGACY_LOG_BATCH ->
           log.applyBatch(LegacyTracks.readBatch(reader, settings)).forEach(onReplaced);
-      case LOG_DELETION -> clearLog();
+      case LOG_DELETION -> {
+        clearLog();
+        epoch = 0;
+      }
       default -> throw new IllegalArgumentException("type " + type + " is not a log record");
     }
+    position = new LogPosition(epoch, log.getIndex());
   }
 
   private void clearLog() {
-    epoch = 0;
+    position = LogPosition.NONE;
     log = new ShardLog();
   }
 }

@@ -26,6 +26,7 @@ final class LoadModel {
   private final double[] standbyKbps;
   private final long[] ownedWeights;
   private final long[] standbyWeights;
+  private final long[] secondWeights;
   private final int[] relayedRadioCounts;
 
   /** By two post ids, the number of roles that connect them. */
@@ -40,6 +41,7 @@ final class LoadModel {
     standbyKbps = new double[posts.size()];
     ownedWeights = new long[posts.size()];
     standbyWeights = new long[posts.size()];
+    secondWeights = new long[posts.size()];
     relayedRadioCounts = new int[posts.size()];
     sharedRoleCounts = new int[posts.size()][posts.size()];
   }
@@ -56,6 +58,18 @@ final class LoadModel {
       standbyWeights[standbyId] += (long) count * shard.getWeight();
       addSharedRole(ownerId, standbyId, count);
     }
+  }
+
+  void addSecondStandby(ShardDemand shard, int ownerId, int standbyId, int postId) {
+    if (postId != NO_POST) {
+      addSharedRole(standbyId, postId, 1);
+      secondWeights[postId] += shard.getWeight();
+      addSharedRole(ownerId, postId, 1);
+    }
+  }
+
+  long getSecondWeight(int postId) {
+    return secondWeights[postId];
   }
 
   /** See {@link #addPair}. */

@@ -2,12 +2,14 @@ package org.trackpicture.core.placement;
 
 import static org.trackpicture.core.placement.Plan.NO_POST;
 
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.trackpicture.core.placement.Candidate.Health;
 
 /**
- * Decides how long a planned pair must last before its shard moves. The time doubles with each
+ * Decides how long a planned group must last before its shard moves. The time doubles with each
  * round of moves in the cluster, so conditions that keep changing cause ever fewer of them.
  */
 public final class MoveSchedule {
@@ -17,12 +19,12 @@ public final class MoveSchedule {
   private static final long ROUND_MILLIS = 5_000;
   private static final int MAX_DOUBLING_COUNT = 6;
 
-  /** Most outages end within this time. It also halves the time for which a pair must last. */
+  /** Most outages end within this time. It also halves the time for which a group must last. */
   private static final long MEMORY_MILLIS = 120_000;
 
   private final long[] plannedAtMillis;
-  private ClusterState state = new ClusterState(List.of(), List.of(), false);
-  private Plan plan = new Plan(List.of(), List.of(), Map.of());
+  private ClusterState state = new ClusterState(List.of(), List.of(), false, 1, Set.of());
+  private Plan plan = Plan.EMPTY;
   private long expectedPostCount;
   private long returnDeadlineMillis;
   private long roundStartMillis = -MEMORY_MILLIS;
@@ -35,15 +37,15 @@ public final class MoveSchedule {
   public void recordPlan(ClusterState newState, Plan newPlan, long nowMillis) {
     boolean hasMove = false;
     for (int shard = 0; shard < plannedAtMillis.length; shard++) {
-      if (state.shards().isEmpty() || !plan.getPair(shard).equals(newPlan.getPair(shard))) {
+      if (state.shards().isEmpty() || !plan.getGroup(shard).equals(newPlan.getGroup(shard))) {
         plannedAtMillis[shard] = nowMillis;
       } else {
-        List<Integer> previousPair = state.shards().get(shard).getPair();
-        List<Integer> pair = newState.shards().get(shard).getPair();
+        List<Integer> previousGroup = state.shards().get(shard).getGroup();
+        List<Integer> group = newState.shards().get(shard).getGroup();
         hasMove |=
-            !previousPair.contains(NO_POST)
-                && !pair.equals(previousPair)
-                && pair.equals(plan.getPair(shard));
+            Collections.frequency(previousGroup, NO_POST) <= Collections.frequency(group, NO_POST)
+                && !group.equals(previousGroup)
+                && group.equals(plan.getGroup(shard));
       }
     }
     if (hasMove && nowMillis - roundStartMillis >= ROUND_MILLIS) {
@@ -63,9 +65,17 @@ public final class MoveSchedule {
 
   public boolean isMoveDue(int shard, long nowMillis) {
     ShardDemand present = state.shards().get(shard);
-    boolean movesOwner = plan.ownerIds().get(shard) != present.ownerId();
-    int holderId = movesOwner ? present.ownerId() : present.standbyId();
-    int targetId = (movesOwner ? plan.ownerIds() : plan.standbyIds()).get(shard);
+    List<Integer> presentIds = present.getGroup();
+    List<Integer> plannedIds = plan.getGroup(shard);
+    // The most important role that moves decides.
+    int roleIndex =
+        IntStream.range(0, presentIds.size())
+            .filter(index -> !presentIds.get(index).equals(plannedIds.get(index)))
+            .findFirst()
+            .orElse(1);
+    boolean movesOwner = roleIndex == 0;
+    int holderId = presentIds.get(roleIndex);
+    int targetId = plannedIds.get(roleIndex);
     if (holderId == NO_POST
         || targetId == NO_POST
         || state.posts().get(targetId).health() != Health.STABLE) {

@@ -4,11 +4,13 @@ import static org.trackpicture.core.placement.Plan.NO_POST;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.placement.Candidate.Health;
@@ -59,8 +61,10 @@ public final class PlacementPolicy {
    */
   private static final double DISPLACEMENT_PRICE_MILLIS = 300;
 
-  // The discounts grow with the disturbance: a transfer, a pause of reports, seconds of a radio's
+  // The discounts grow with the disturbance: a change of source, a transfer, a pause of reports,
+  // seconds of a radio's
   // link.
+  private static final double PUBLISHER_DISCOUNT_MILLIS = 10;
   private static final double STANDBY_DISCOUNT_MILLIS = 60;
   private static final double OWNER_DISCOUNT_MILLIS = 100;
   private static final double RADIO_DISCOUNT_MILLIS = 250;
@@ -106,7 +110,10 @@ public final class PlacementPolicy {
     typicalDelayMillis = delaysMillis.getAverage();
     minDelayMillis = delaysMillis.getCount() == 0 ? 0 : delaysMillis.getMin();
     ownerIds = state.shards().stream().mapToInt(ShardDemand::ownerId).toArray();
-    standbyIds = state.shards().stream().mapToInt(ShardDemand::standbyId).toArray();
+    standbyIds =
+        state.shards().stream()
+            .mapToInt(shard -> isIncomplete(shard) ? NO_POST : shard.standbyId())
+            .toArray();
     relayIds =
         posts.stream()
             .mapToInt(post -> post.radio() && post.isAvailable() ? post.relayId() : NO_POST)
@@ -115,6 +122,27 @@ public final class PlacementPolicy {
     maxShare = Math.max(MAX_INTERRUPTED_SHARE, MAX_SHARE_FACTOR * load.getMeanShare());
     IntStream.range(0, ownerIds.length).forEach(shard -> addPairLoad(shard, 1));
     IntStream.range(0, relayIds.length).forEach(id -> load.addRelay(id, relayIds[id], 1));
+  }
+
+  /**
+   * Returns whether the group of {@code shard} is about to gain a member. Its standby can then as
+   * well be the second, so this shard takes the uneven load that a loss has left, and no other
+   * moves.
+   */
+  private boolean isIncomplete(ShardDemand shard) {
+    return state.standbyCount() > 1
+        && shard.standbyId() != NO_POST
+        && shard.secondStandbyId() == NO_POST
+        && !posts.get(shard.ownerId()).radio()
+        && !posts.get(shard.standbyId()).radio()
+        && IntStream.of(availableIds)
+            .anyMatch(id -> !shard.getGroup().contains(id) && canBeSecondStandby(id));
+  }
+
+  private boolean canBeSecondStandby(int postId) {
+    return posts.get(postId).keepsRoles()
+        && !posts.get(postId).radio()
+        && !state.streamSubscriberIds().contains(postId);
   }
 
   /** Returns the same plan for the same {@code state}, on every post. */
@@ -139,6 +167,7 @@ public final class PlacementPolicy {
     return new Plan(
         Arrays.stream(ownerIds).boxed().toList(),
         Arrays.stream(standbyIds).boxed().toList(),
+        placeSecondStandbys(),
         relayRankings);
   }
 
@@ -154,7 +183,7 @@ public final class PlacementPolicy {
     int firstId = fastIds.length == 0 ? 0 : fastIds[Math.floorMod(-1 - radioIndex, fastIds.length)];
     List<Integer> ranking =
         IntStream.of(fastIds)
-            .mapToObj(id -> rateRelay(radioId, id))
+            .mapToObj(id -> rateRelay(radioId, id, false))
             .sorted(
                 Choice.ORDER.thenComparingInt(
                     choice -> Math.floorMod(firstId - choice.postId(), posts.size())))
@@ -176,7 +205,9 @@ public final class PlacementPolicy {
         ranking.stream()
             .skip(1)
             .map(
-                id -> rateRelay(radioId, id).addCost(RELAYED_RADIO_PRICE_MILLIS * backupCounts[id]))
+                id ->
+                    rateRelay(radioId, id, true)
+                        .addCost(RELAYED_RADIO_PRICE_MILLIS * backupCounts[id]))
             .min(Choice.ORDER)
             .orElseThrow()
             .postId();
@@ -193,7 +224,7 @@ public final class PlacementPolicy {
     }
     addPairLoad(shard, -1);
     int ownerId =
-        goesHome(demand) ? demand.homeId() : selectPost(NO_POST, id -> rateOwner(shard, id));
+        goesHome(demand) ? demand.homeId() : selectPost(id -> true, id -> rateOwner(shard, id));
     hasMovedRole |= ownerId != ownerIds[shard];
     standbyIds[shard] = ownerId == standbyIds[shard] ? ownerIds[shard] : standbyIds[shard];
     ownerIds[shard] = ownerId;
@@ -205,13 +236,59 @@ public final class PlacementPolicy {
       return;
     }
     addPairLoad(shard, -1);
-    int standbyId = selectPost(ownerIds[shard], id -> rateStandby(shard, id, placedWeights[id]));
+    int standbyId =
+        selectPost(id -> id != ownerIds[shard], id -> rateStandby(shard, id, placedWeights[id]));
     hasMovedRole |= standbyId != standbyIds[shard];
     standbyIds[shard] = standbyId;
     addPairLoad(shard, 1);
     if (standbyId != NO_POST) {
       placedWeights[standbyId] += getShard(shard).getWeight();
     }
+  }
+
+  /**
+   * A second standby sends only notices, so it adds to no link's load and moves no other role. A
+   * commit waits for it, so it must be a fast post, and as near as the first. Its share of the
+   * reports has no limit, which would send it to a distant post and delay every commit.
+   */
+  private List<Integer> placeSecondStandbys() {
+    List<Integer> secondIds = new ArrayList<>(Collections.nCopies(ownerIds.length, NO_POST));
+    for (int shard : sortShards(shard -> -getStandbyPriority(ownerIds[shard]))) {
+      if (state.standbyCount() > 1 && standbyIds[shard] != NO_POST) {
+        int postId =
+            selectPost(
+                id -> id != ownerIds[shard] && id != standbyIds[shard] && canBeSecondStandby(id),
+                id -> rateSecondStandby(shard, id));
+        secondIds.set(shard, postId);
+        load.addSecondStandby(getShard(shard), ownerIds[shard], standbyIds[shard], postId);
+      }
+    }
+    return List.copyOf(secondIds);
+  }
+
+  private Choice rateSecondStandby(int shard, int postId) {
+    ShardDemand demand = getShard(shard);
+    int ownerId = ownerIds[shard];
+    Candidate owner = posts.get(ownerId);
+    Candidate post = posts.get(postId);
+    boolean isHolder = demand.getGroup().contains(postId);
+    // A radio's backup becomes its next relay, and is then the first standby without a copy.
+    boolean isBackup = relayRankings.getOrDefault(ownerId, List.of()).indexOf(postId) == 1;
+    // A third of the roles are those of second standbys.
+    double share = load.getShare(postId, load.getSecondWeight(postId) + demand.getWeight()) * 2 / 3;
+    return new Choice(
+        postId,
+        findViolations(postId, isHolder, 0, 0)
+            + Violation.NOT_PREFERRED.weighIf(!isPreferred(ownerId, postId))
+            + Violation.SAME_FAILURE_DOMAIN.weighIf(
+                post.failureDomain().equals(owner.failureDomain())
+                    || post.failureDomain().equals(posts.get(standbyIds[shard]).failureDomain())),
+        getLatencyCost(postId, owner.delayMillis())
+            + (isHolder
+                ? -getStandbyDiscount(owner, post)
+                : getLoadPrice(postId, 0, share) + getPartnerPrice(standbyIds[shard], postId))
+            + getPartnerPrice(ownerId, postId)
+            - (isBackup ? RADIO_PARTNER_PRICE_MILLIS : 0));
   }
 
   private boolean goesHome(ShardDemand demand) {
@@ -240,10 +317,19 @@ public final class PlacementPolicy {
             <= MAX_LINK_USE * home.linkKbps();
   }
 
-  private Choice rateRelay(int radioId, int postId) {
+  private boolean areFewPostsStable() {
+    return 2
+            * IntStream.of(availableIds)
+                .filter(id -> posts.get(id).health() == Health.STABLE)
+                .count()
+        < availableIds.length;
+  }
+
+  private Choice rateRelay(int radioId, int postId, boolean isBackup) {
     boolean isHolder = postId == relayIds[radioId];
     // In a cold start, all radios would otherwise choose the post that has caught up first.
-    boolean isRadioStarting = posts.get(radioId).health() == Health.CATCHING_UP;
+    boolean isRadioStarting =
+        posts.get(radioId).health() == Health.CATCHING_UP || (isBackup && areFewPostsStable());
     double linkUse = load.getBaseLinkUse(postId, load.getRelayKbps(radioId));
     return new Choice(
         postId,
@@ -301,7 +387,9 @@ public final class PlacementPolicy {
                 ? DISPLACEMENT_PRICE_MILLIS
                 : 0)
             + getPartnerPrice(ownerId, postId)
-            - (isHolder ? discountMillis : 0));
+            - (isHolder
+                ? discountMillis
+                : postId == demand.standbyId() ? PUBLISHER_DISCOUNT_MILLIS : 0));
   }
 
   /** Returns the violations that do not depend on the kind of role. */
@@ -346,9 +434,9 @@ public final class PlacementPolicy {
     return SAME_PARTNER_PRICE_MILLIS * sharedRoleCount;
   }
 
-  private int selectPost(int excludedId, IntFunction<Choice> ratePost) {
+  private int selectPost(IntPredicate isAllowed, IntFunction<Choice> ratePost) {
     return IntStream.of(availableIds)
-        .filter(id -> id != excludedId)
+        .filter(isAllowed)
         .mapToObj(ratePost)
         .min(Choice.ORDER)
         .map(Choice::postId)

@@ -70,7 +70,7 @@ final class AnnouncementSource {
         dissemination.getRelayId(),
         announcedLagMillis,
         maxTrackCount,
-        membership.getOwnMeasurements(),
+        membership.getOwnMeasurements(!dissemination.getLogs().isFollowing()),
         ClusterVersions.NEWEST,
         links.getBearerStatus().current());
   }

@@ -83,7 +83,7 @@ final class ForcedRecovery {
             post ->
                 grant.isFence()
                     ? !membership.isReachable(post.id())
-                    : post.id() == grant.owner().postId() || post.id() == grant.standby().postId());
+                    : grant.getMemberIds().contains(post.id()));
   }
 
   private boolean hasLiveOwnerAfter(Grant lost) {

@@ -16,7 +16,7 @@ import org.trackpicture.core.cluster.RosterPost;
 /**
  * The roster that {@code survivorIds} would form from {@code roster}, and what it can lose.
  *
- * @param lostShards the shards whose last known pair has no survivor
+ * @param lostShards the shards whose last known group has no survivor
  */
 record ForcedRosterPlan(Roster roster, BitSet survivorIds, List<Integer> lostShards) {
   /** Fewer voters tolerate no loss, so non-voters are promoted up to this count. */
@@ -31,9 +31,7 @@ record ForcedRosterPlan(Roster roster, BitSet survivorIds, List<Integer> lostSha
             .filter(Objects::nonNull)
             .filter(
                 grant ->
-                    grant.isFence()
-                        || !(survivorIds.get(grant.owner().postId())
-                            || survivorIds.get(grant.standby().postId())))
+                    grant.isFence() || grant.getMemberIds().stream().noneMatch(survivorIds::get))
             .map(Grant::shard)
             .toList());
   }

@@ -159,7 +159,8 @@ public record PostStatus(
    * One shard's ownership.
    *
    * @param grantedAtMillis cluster time at which this post learned {@code grant}
-   * @param stopped whether the owner is lost, and the standby is lost too or cannot take over
+   * @param standbyAlive whether a standby is alive
+   * @param stopped whether the owner is lost, and the standbys are lost too or cannot take over
    * @param ownerChange the last change of owner that this process observed
    */
   public record Shard(

@@ -214,7 +214,7 @@ final class StatusReporter {
         grant != null && grant.isFence() ? null : grant,
         grants.getLearnedAtMillis(shard),
         grant != null && membership.isAlive(grant.owner()),
-        grant != null && membership.isAlive(grant.standby()),
+        grant != null && grant.standbys().stream().anyMatch(membership::isAlive),
         ownership.isStopped(shard),
         history.findOwnerChange(shard));
   }

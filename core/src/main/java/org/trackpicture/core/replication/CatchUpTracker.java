@@ -112,10 +112,8 @@ final class CatchUpTracker {
       return true;
     }
     boolean canRecover =
-        view.isAlive(grant.owner())
-            || view.isAlive(grant.standby())
-            || (view.isReachable(grant.owner().postId())
-                && view.isReachable(grant.standby().postId()));
+        grant.getMembers().stream().anyMatch(view::isAlive)
+            || grant.getMemberIds().stream().filter(view::isReachable).count() >= 2;
     return nowMillis - progress.pairLastAliveMillis
         < (canRecover ? RECOVERY_TIMEOUT_MILLIS : UNREACHABLE_PAIR_TIMEOUT_MILLIS);
   }

@@ -3,6 +3,7 @@ package org.trackpicture.core.replication;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.link.Links;
@@ -49,6 +50,11 @@ final class Confirmer {
     int askedPostId = -1;
     int askedEpoch;
 
+    /** The epoch in which this post has taken {@code noticeIndex}, or 0. */
+    int noticeEpoch;
+
+    long noticeIndex;
+
     OpenRequest(Request request, int minForwardedId) {
       this.request = request;
       this.minForwardedId = minForwardedId;
@@ -58,6 +64,7 @@ final class Confirmer {
   private final Links links;
   private final ClusterView view;
   private final Replica replica;
+  private final IntToLongFunction ownNoticeIndexByShard;
   private final Consumer<Confirmation> localRequester;
 
   /** Per post, this one included, the unanswered requests by shard. */
@@ -65,10 +72,16 @@ final class Confirmer {
 
   private int nextRequestId;
 
-  Confirmer(Links links, ClusterView view, Replica replica, Consumer<Confirmation> localRequester) {
+  Confirmer(
+      Links links,
+      ClusterView view,
+      Replica replica,
+      IntToLongFunction ownNoticeIndexByShard,
+      Consumer<Confirmation> localRequester) {
     this.links = links;
     this.view = view;
     this.replica = replica;
+    this.ownNoticeIndexByShard = ownNoticeIndexByShard;
     this.localRequester = localRequester;
   }
 
@@ -86,10 +99,9 @@ final class Confirmer {
   }
 
   private void onRequest(int postId, Request request) {
-    if (!tryConfirm(postId, request)) {
-      requestsByPost
-          .computeIfAbsent(postId, unused -> new TreeMap<>())
-          .put(request.shard(), new OpenRequest(request, nextRequestId));
+    OpenRequest open = new OpenRequest(request, nextRequestId);
+    if (!tryConfirm(postId, open)) {
+      requestsByPost.computeIfAbsent(postId, unused -> new TreeMap<>()).put(request.shard(), open);
     }
   }
 
@@ -110,7 +122,7 @@ final class Confirmer {
   void serveRequests() {
     requestsByPost.forEach(
         (postId, requests) -> {
-          requests.values().removeIf(open -> tryConfirm(postId, open.request));
+          requests.values().removeIf(open -> tryConfirm(postId, open));
           requests.values().stream()
               .filter(open -> open.request.isToRelay())
               .forEach(this::forwardRequest);
@@ -147,12 +159,23 @@ final class Confirmer {
     }
   }
 
-  /** Answers if this post publishes the shard in an epoch that is not superseded. */
-  private boolean tryConfirm(int postId, Request request) {
+  /**
+   * Answers if this post publishes the shard in an epoch that is not superseded. Others can learn a
+   * commit first, so the answer waits until all that this post had given notice of is saved.
+   */
+  private boolean tryConfirm(int postId, OpenRequest open) {
+    Request request = open.request;
     ShardReplica shard = replica.getShard(request.shard());
     Grant grant = view.getGrant(request.shard());
     if (shard.getPublishingEpoch()
         < Math.max(Math.max(1, request.epoch()), grant == null ? 0 : grant.epoch())) {
+      return false;
+    }
+    if (open.noticeEpoch != shard.getPublishingEpoch()) {
+      open.noticeEpoch = shard.getPublishingEpoch();
+      open.noticeIndex = ownNoticeIndexByShard.applyAsLong(request.shard());
+    }
+    if (shard.getWatermark() < open.noticeIndex) {
       return false;
     }
     sendConfirmation(postId, request, shard.getPublishingEpoch(), shard.getWatermark());

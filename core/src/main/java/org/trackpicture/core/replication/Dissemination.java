@@ -105,7 +105,7 @@ public final class Dissemination {
 
     this.resubmitter = resubmitter;
     restorationTracker = new RestorationTracker(settings, view, replica);
-    standbyLagTracker = new StandbyLagTracker(view, replica);
+
     SourceMonitor sourceMonitor = new SourceMonitor(links);
     streams =
         new StreamFactory(clock, random, counters, settings, links, view, sourceMonitor, replica)
@@ -115,12 +115,14 @@ public final class Dissemination {
                 clock, background, random, counters, settings, links, view, sourceMonitor, replica)
             .createLogReplication(streams::predictRelayId);
     logs.setStreamSubscribers(streams::hasSubscriber);
+    standbyLagTracker = new StandbyLagTracker(view, replica, logs);
     catchUpTracker = new CatchUpTracker(view, replica, shown);
     confirmer =
         new Confirmer(
             links,
             view,
             replica,
+            logs::getOwnNoticeIndex,
             answer ->
                 catchUpTracker.onConfirmation(answer.shard(), answer.epoch(), answer.index()));
     // Alarm rules need the series to exist before its first increase.
@@ -344,7 +346,7 @@ public final class Dissemination {
       Grant grant = view.getGrant(shard);
       // A post that is cut off cannot tell which sources are live.
       if (!view.hasQuorumContact()
-          || (grant != null && (view.isAlive(grant.standby()) || view.isAlive(grant.owner())))) {
+          || (grant != null && grant.getMembers().stream().anyMatch(view::isAlive))) {
         lagMillis = Math.max(lagMillis, shardLagMillis);
         watchedLagMillis =
             Math.max(

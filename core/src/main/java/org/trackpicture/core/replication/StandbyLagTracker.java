@@ -2,6 +2,7 @@ package org.trackpicture.core.replication;
 
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.replication.log.LogReplication;
 import org.trackpicture.core.replication.replica.Replica;
 
 /**
@@ -12,16 +13,19 @@ final class StandbyLagTracker {
 
   private final ClusterView view;
   private final Replica replica;
+  private final LogReplication logs;
   private long lastPollMillis;
   private long settledAtMillis;
 
-  StandbyLagTracker(ClusterView view, Replica replica) {
+  StandbyLagTracker(ClusterView view, Replica replica, LogReplication logs) {
     this.view = view;
     this.replica = replica;
+    this.logs = logs;
   }
 
   /**
-   * Advances the as-of time of each published shard, as far as its owner has confirmed this post.
+   * Advances the as-of time of each published shard, as far as the other members have confirmed
+   * this post.
    */
   void runDueTasks(long nowMillis) {
     if (!view.hasQuorumContact()
@@ -36,8 +40,7 @@ final class StandbyLagTracker {
     }
     for (int shard = 0; shard < replica.getShardCount(); shard++) {
       if (replica.getShard(shard).getPublishingEpoch() != 0) {
-        long asOfMillis = Math.min(nowMillis, view.getConfirmedUntilMillis(shard));
-        replica.advanceAsOf(shard, asOfMillis, asOfMillis);
+        logs.confirmOwnNotice(shard, Math.min(nowMillis, view.getConfirmedUntilMillis(shard)));
       }
     }
   }

@@ -28,8 +28,7 @@ public final class ScriptedPost {
   public final ScriptedLinks links = new ScriptedLinks(clock);
   public final GrantTable grants = new GrantTable(1);
   public final Counters counters = new Counters();
-  public final ClusterSettings settings =
-      new ClusterSettings(Precision.STANDARD, new ShardMap(List.of(), 1, 1), 1_800_000, 100);
+  public final ClusterSettings settings;
   public final SplittableRandom random;
   public final LocalPost localPost;
   public final Messenger messenger;
@@ -38,6 +37,13 @@ public final class ScriptedPost {
   private final DiscardingStorage storage = new DiscardingStorage();
 
   public ScriptedPost(int postId) {
+    this(postId, 1);
+  }
+
+  public ScriptedPost(int postId, int standbyCount) {
+    settings =
+        new ClusterSettings(
+            Precision.STANDARD, new ShardMap(List.of(), 1, 1), 1_800_000, 1_000, standbyCount);
     random = new SplittableRandom(postId);
     List<RosterPost> posts =
         IntStream.range(0, POST_COUNT)

@@ -3,7 +3,6 @@ package org.trackpicture.core.consensus;
 import java.util.List;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.cluster.Pair;
 
 /** Ballots, vote states and values for the first epoch of shard 0. */
 final class Decrees {
@@ -12,8 +11,14 @@ final class Decrees {
   private Decrees() {}
 
   static Decree createDecree(int ownerId) {
-    Pair pair = new Pair(1, new Incarnation(ownerId, 1), new Incarnation(4, 1));
-    return Decree.fromGrant(new Grant(0, pair, 0, Grant.Reason.BOOTSTRAP, List.of()));
+    return Decree.fromGrant(
+        new Grant(
+            0,
+            1,
+            new Incarnation(ownerId, 1),
+            List.of(new Incarnation(4, 1)),
+            0,
+            Grant.Reason.BOOTSTRAP));
   }
 
   static VoteState createPromise(int round, int proposerId) {

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.cluster.ScriptedPost;
@@ -17,11 +16,7 @@ import org.trackpicture.core.cluster.ScriptedPost;
 class SoleVoterStartTest {
   private static final Grant GRANT =
       new Grant(
-          0,
-          new Pair(1, new Incarnation(1, 1), new Incarnation(2, 1)),
-          0,
-          Grant.Reason.BOOTSTRAP,
-          List.of());
+          0, 1, new Incarnation(1, 1), List.of(new Incarnation(2, 1)), 0, Grant.Reason.BOOTSTRAP);
 
   private final ScriptedPost voter = new ScriptedPost(0);
   private final ScriptedPost member = new ScriptedPost(1);

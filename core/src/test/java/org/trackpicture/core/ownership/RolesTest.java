@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.facts.ShardRecord;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.core.wire.ByteReader;
 
 /** The results that an {@link OwnerRole} and a {@link StandbyRole} give a report. */
 class RolesTest {
@@ -33,6 +35,23 @@ class RolesTest {
 
     shard.runForMillis(100);
     assertThat(results).singleElement().isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void checkpointDuringABatchHoldsNoWorkingFacts() {
+    for (String label : List.of("first", "second")) {
+      shard.runForMillis(1_000);
+      Request report =
+          new Request.Report("track", shard.owner.createObservation(), Domain.AIR, null, label);
+      shard.owner.ownership.submitRequests(
+          new ShardRequests(0, List.of(report), 1, false), results -> {});
+    }
+
+    ByteReader record = new ByteReader(shard.owner.ownership.getCheckpointRecords().get(0).get());
+    record.readByte();
+    assertThat(List.of(record.readUnsignedInt(), record.readUnsignedInt())).containsExactly(0, 1);
+    assertThat(LogBatch.readFrom(record).records())
+        .noneMatch(ShardRecord.HiddenFacts.class::isInstance);
   }
 
   @Test

@@ -38,9 +38,9 @@ public final class ScriptedShard {
     private final Consensus consensus;
     private final Dissemination dissemination;
 
-    private Member(int id) {
+    private Member(int id, int standbyCount) {
       this.id = id;
-      post = new ScriptedPost(id);
+      post = new ScriptedPost(id, standbyCount);
       links = post.links;
       consensus =
           post.createConsensusFactory()
@@ -88,12 +88,6 @@ public final class ScriptedShard {
           post.settings.precision().toTime(post.membership.getClusterTimeMillis()), 0, 0, 0, 0, 0);
     }
 
-    boolean isSendingLog() {
-      return links.sentMessages.stream()
-          .anyMatch(
-              sent -> sent.channel() == Channel.LOG && others.contains(members.get(sent.peerId())));
-    }
-
     @Override
     public void onTrack(TrackState track) {}
 
@@ -128,7 +122,7 @@ public final class ScriptedShard {
               -1,
               0,
               1_000,
-              post.membership.getOwnMeasurements(),
+              post.membership.getOwnMeasurements(false),
               ClusterVersions.NEWEST,
               0));
       ownership.runDueTasks();
@@ -153,24 +147,33 @@ public final class ScriptedShard {
     }
   }
 
-  final List<Member> members =
-      IntStream.range(0, ScriptedPost.POST_COUNT).mapToObj(Member::new).toList();
+  final List<Member> members;
 
-  /** The pair of the first epoch. */
+  /** The owner and the first standby of the first epoch. */
   public final Member owner;
 
   public final Member standby;
-  final List<Member> others = new ArrayList<>(members);
+  final List<Member> others = new ArrayList<>();
   private final NavigableMap<Integer, Grant> grantsByEpoch = new TreeMap<>();
 
   private final boolean deliversPicture;
 
   public ScriptedShard(boolean deliversPicture) {
+    this(deliversPicture, 1);
+  }
+
+  ScriptedShard(boolean deliversPicture, int standbyCount) {
+    members =
+        IntStream.range(0, ScriptedPost.POST_COUNT)
+            .mapToObj(id -> new Member(id, standbyCount))
+            .toList();
     this.deliversPicture = deliversPicture;
     runForMillis(10_000);
     owner = members.get(getGrant().owner().postId());
     standby = members.get(getGrant().standby().postId());
-    others.removeAll(List.of(owner, standby));
+    members.stream()
+        .filter(member -> !getGrant().getMemberIds().contains(member.id))
+        .forEach(others::add);
   }
 
   /** Returns the newest grant that any post has learned. */

@@ -26,10 +26,10 @@ class MoveScheduleTest {
   }
 
   private void recordPlan(int targetId) {
-    ShardDemand shard = new ShardDemand(0, 0, standbyId, 100, false);
+    ShardDemand shard = new ShardDemand(0, 0, standbyId, Plan.NO_POST, 100, false);
     schedule.recordPlan(
-        new ClusterState(List.copyOf(posts), List.of(shard), false),
-        new Plan(List.of(0), List.of(targetId), Map.of()),
+        new ClusterState(List.copyOf(posts), List.of(shard), false, 1, Set.of()),
+        new Plan(List.of(0), List.of(targetId), List.of(Plan.NO_POST), Map.of()),
         nowMillis);
   }
 

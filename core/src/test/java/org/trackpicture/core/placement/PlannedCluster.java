@@ -33,6 +33,7 @@ final class PlannedCluster {
     int homeId = NO_POST;
     int ownerId = NO_POST;
     int standbyId = NO_POST;
+    int secondStandbyId = NO_POST;
     int updatesPerSecond;
 
     List<Integer> getPair() {
@@ -42,6 +43,7 @@ final class PlannedCluster {
 
   final List<Post> posts = new ArrayList<>();
   final List<Shard> shards = new ArrayList<>();
+  int standbyCount = 1;
 
   /** Posts 0 to 12 are geostationary, 13 to 17 have a line of sight, and 18 to 23 are radios. */
   static PlannedCluster createField(long seed) {
@@ -133,22 +135,28 @@ final class PlannedCluster {
                             shard.homeId,
                             shard.ownerId,
                             shard.standbyId,
+                            shard.secondStandbyId,
                             shard.updatesPerSecond,
                             shard.ownerId != NO_POST && shard.standbyId == NO_POST))
                 .toList(),
-            2 * posts.stream().filter(Post::isRadio).count() > posts.size()));
+            2 * posts.stream().filter(Post::isRadio).count() > posts.size(),
+            standbyCount,
+            Set.of()));
   }
 
-  /** Returns the number of pairs and relays that changed. */
+  /** Returns the number of groups and relays that changed. */
   int applyPlan() {
     Plan plan = computePlan();
     int moveCount = 0;
     for (int index = 0; index < shards.size(); index++) {
       Shard shard = shards.get(index);
       List<Integer> previousPair = shard.getPair();
+      int previousSecondId = shard.secondStandbyId;
       shard.ownerId = plan.ownerIds().get(index);
       shard.standbyId = plan.standbyIds().get(index);
-      moveCount += shard.getPair().equals(previousPair) ? 0 : 1;
+      shard.secondStandbyId = plan.secondStandbyIds().get(index);
+      moveCount +=
+          shard.getPair().equals(previousPair) && shard.secondStandbyId == previousSecondId ? 0 : 1;
     }
     for (Post post : posts) {
       int relayId =

@@ -73,15 +73,7 @@ class PeerInputTest {
   }
 
   @ParameterizedTest
-  @EnumSource(
-      names = {
-        "LOG_TAIL",
-        "ACKNOWLEDGEMENT",
-        "HANDOFF_ACCEPTANCE",
-        "ROLE_ANSWER",
-        "FORWARD",
-        "DECISION"
-      })
+  @EnumSource(names = {"NOTICE", "TRANSFER_CHUNK", "COPY_ACKNOWLEDGEMENT", "FORWARD", "DECISION"})
   void messageWithUnknownShardIsCountedAsMalformed(MessageType type) {
     peerLinks.sendMessage(POST_ID, Channel.LOG, encodeMessage(type, SHARD_COUNT));
     runForMillis(1_000);
@@ -117,10 +109,10 @@ class PeerInputTest {
   private static byte[] encodeMessage(MessageType type, int shard) {
     ByteWriter writer = new ByteWriter().writeEnum(type);
     switch (type) {
-      case ACKNOWLEDGEMENT -> writeNumbers(writer, shard, 1, 1, 0);
-      case HANDOFF_ACCEPTANCE -> writeNumbers(writer, shard, 1);
-      case LOG_TAIL -> writeNumbers(writer, shard, 0);
-      case ROLE_ANSWER -> writeNumbers(writer, 0, 1, shard);
+      case NOTICE -> writeNumbers(writer, shard, 1, 1, 0);
+      // The length of the tagged fields, and the tag of the first.
+      case TRANSFER_CHUNK, COPY_ACKNOWLEDGEMENT -> writeNumbers(writer, 2, 8, shard);
+
       case FORWARD -> writeNumbers(writer, 1, 0, 0, shard, 0, 0).writeBoolean(false);
       case DECISION -> new Decree(Decree.getRegister(shard), 1, new byte[0]).writeTo(writer);
       default -> throw new IllegalArgumentException("type " + type + " has no test encoding");

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Clock;
@@ -138,14 +137,14 @@ public final class FakeCluster implements Clock {
   /** Decides the next epoch of {@code shard}. The old standby is not told. */
   public void grantShard(int shard, int ownerId, int standbyId) {
     FakeShard state = shards.get(shard);
-    Pair pair =
-        new Pair(
-            state.grant == null ? 1 : state.grant.epoch() + 1,
-            new Incarnation(ownerId, getPost(ownerId).incarnationNumber),
-            new Incarnation(standbyId, getPost(standbyId).incarnationNumber));
     state.grant =
         new Grant(
-            shard, pair, Generations.getGeneration(state.index), Grant.Reason.TAKEOVER, List.of());
+            shard,
+            state.grant == null ? 1 : state.grant.epoch() + 1,
+            new Incarnation(ownerId, getPost(ownerId).incarnationNumber),
+            List.of(new Incarnation(standbyId, getPost(standbyId).incarnationNumber)),
+            Generations.getGeneration(state.index),
+            Grant.Reason.TAKEOVER);
   }
 
   public void installShard(int shard) {

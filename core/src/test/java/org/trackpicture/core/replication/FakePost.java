@@ -18,6 +18,7 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.placement.Candidate;
 import org.trackpicture.core.placement.ClusterState;
 import org.trackpicture.core.placement.PlacementPolicy;
+import org.trackpicture.core.placement.Plan;
 import org.trackpicture.core.placement.ShardDemand;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
@@ -206,8 +207,9 @@ public final class FakePost implements ClusterView, PictureListener {
                         Set.of(),
                         getRelayId(post.id)))
             .toList();
-    ShardDemand shard = new ShardDemand(0, 0, 1, 0, true);
-    return PlacementPolicy.computePlan(new ClusterState(candidates, List.of(shard), false))
+    ShardDemand shard = new ShardDemand(0, 0, 1, Plan.NO_POST, 0, true);
+    return PlacementPolicy.computePlan(
+            new ClusterState(candidates, List.of(shard), false, 1, Set.of()))
         .relayRankings()
         .getOrDefault(id, List.of());
   }

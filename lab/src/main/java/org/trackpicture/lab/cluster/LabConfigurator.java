@@ -72,6 +72,7 @@ final class LabConfigurator {
             spec.precision(),
             spec.expiryMillis(),
             ClusterSpec.DEFAULT_MAX_TRACKS_PER_SHARD,
+            spec.standbyCount(),
             spec.tls(),
             postSpecs);
     if (otherBuild == null) {

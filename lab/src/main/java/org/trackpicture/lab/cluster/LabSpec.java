@@ -2,6 +2,7 @@ package org.trackpicture.lab.cluster;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.server.config.ClusterSpec;
 
@@ -16,6 +17,7 @@ public record LabSpec(
     boolean tls,
     Precision precision,
     long expiryMillis,
+    int standbyCount,
     boolean adjustableClocks) {
   public static final int MIN_POST_COUNT = 2;
   public static final int MAX_POST_COUNT = 250;
@@ -40,7 +42,13 @@ public record LabSpec(
             .mapToObj(LabPost::getDefaultName)
             .map(name -> new LabPost(name, null, name, List.of(), true))
             .toList();
-    return new LabSpec(posts, false, Precision.STANDARD, ClusterSpec.DEFAULT_EXPIRY_MILLIS, false);
+    return new LabSpec(
+        posts,
+        false,
+        Precision.STANDARD,
+        ClusterSpec.DEFAULT_EXPIRY_MILLIS,
+        ClusterSettings.DEFAULT_STANDBY_COUNT,
+        false);
   }
 
   public boolean hasLinks() {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.analysis.Analysis;
 import org.trackpicture.lab.analysis.FaultImpact;
@@ -60,6 +61,10 @@ public final class RunResult {
 
   public boolean hasViolations() {
     return analysis.violations().getCount() > 0;
+  }
+
+  public Set<ViolationKind> getViolationKinds() {
+    return analysis.violations().getCountsByKind().keySet();
   }
 
   /** Writes {@code result.json} and {@code report.html}. */

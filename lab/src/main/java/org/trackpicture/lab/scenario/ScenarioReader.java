@@ -20,6 +20,7 @@ import org.trackpicture.lab.cluster.LinkProfile;
 import org.trackpicture.lab.load.LoadMix;
 import org.trackpicture.lab.load.LoadPost;
 import org.trackpicture.lab.load.LoadSettings;
+import org.trackpicture.server.config.ClusterFile;
 import org.trackpicture.server.config.ClusterSpec;
 import org.trackpicture.server.config.TomlTable;
 
@@ -80,6 +81,7 @@ final class ScenarioReader {
           1000L
               * root.getInt(
                   "expiry_s", 10, MAX_SECONDS, (int) (ClusterSpec.DEFAULT_EXPIRY_MILLIS / 1000)),
+          ClusterFile.readStandbyCount(root),
           root.getBoolean("adjustable_clocks", false));
     } catch (LabException exception) {
       throw root.createError("posts", String.valueOf(exception.getMessage()));

@@ -26,8 +26,40 @@ record ClusterLayout(
     int poolShardCount,
     long expiryMillis,
     int pollIntervalMillis,
-    int recordsPerCheckpoint) {
+    int recordsPerCheckpoint,
+    int standbyCount) {
   static final long DEFAULT_EXPIRY_MILLIS = 1_800_000;
+
+  ClusterLayout(
+      List<LinkClass> linkClasses,
+      int voterCount,
+      int shardsPerHome,
+      int poolShardCount,
+      long expiryMillis,
+      int pollIntervalMillis,
+      int recordsPerCheckpoint) {
+    this(
+        linkClasses,
+        voterCount,
+        shardsPerHome,
+        poolShardCount,
+        expiryMillis,
+        pollIntervalMillis,
+        recordsPerCheckpoint,
+        ClusterSettings.DEFAULT_STANDBY_COUNT);
+  }
+
+  ClusterLayout withStandbyCount(int newStandbyCount) {
+    return new ClusterLayout(
+        linkClasses,
+        voterCount,
+        shardsPerHome,
+        poolShardCount,
+        expiryMillis,
+        pollIntervalMillis,
+        recordsPerCheckpoint,
+        newStandbyCount);
+  }
 
   /** Returns a layout in which every post votes and has one home shard. */
   static ClusterLayout of(List<LinkClass> linkClasses, long expiryMillis) {
@@ -92,7 +124,8 @@ record ClusterLayout(
         random.nextInt(1, 3),
         random.nextInt(4) == 0 ? random.nextLong(6_000, 12_000) : DEFAULT_EXPIRY_MILLIS,
         random.nextInt(20, 51),
-        random.nextInt(20, 400));
+        random.nextInt(20, 400),
+        random.nextInt(4) == 0 ? 1 : 2);
   }
 
   static String getPostName(int postId) {
@@ -122,6 +155,7 @@ record ClusterLayout(
         Precision.FINE,
         new ShardMap(homeNames, shardsPerHome, poolShardCount),
         expiryMillis,
-        100_000);
+        100_000,
+        standbyCount);
   }
 }

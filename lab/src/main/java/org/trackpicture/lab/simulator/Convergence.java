@@ -87,8 +87,11 @@ final class Convergence {
           return machine + " still reaches the stopped post " + peer.postId();
       }
       for (PostStatus.Shard shard : status.shards()) {
-        if (!shard.ownerAlive() || !shard.standbyAlive())
-          return machine + " lacks a live pair in " + shard;
+        if (!shard.ownerAlive()
+            || !shard.standbyAlive()
+            || !Objects.requireNonNull(shard.grant()).getMemberIds().stream()
+                .allMatch(postId -> cluster.getMachine(postId).isUp()))
+          return machine + " lacks a live member in " + shard;
       }
       if (status.state() != PostStatus.State.CONNECTED) return machine + " is " + status.state();
       if (status.roster().version() != cluster.getRoster().version())

@@ -97,14 +97,14 @@ final class FaultPhase {
   }
 
   /**
-   * Stalls the disk of one member of a pair, then cuts all power and loses the other member's disk.
-   * Only what the first has synced survives, which independent faults rarely test.
+   * Stalls the disk of one member, then cuts all power and loses another member's disk. In a pair,
+   * only what the first has synced survives, which independent faults rarely test.
    */
   void runPowerLossBeforeSync() {
     Grant grant = cluster.getGrant(random.nextInt(cluster.getShardCount()));
-    boolean stallsOwner = random.nextBoolean();
-    Machine stalled = cluster.getMachine((stallsOwner ? grant.owner() : grant.standby()).postId());
-    Machine partner = cluster.getMachine((stallsOwner ? grant.standby() : grant.owner()).postId());
+    List<Integer> memberIds = new ArrayList<>(grant.getMemberIds());
+    Machine stalled = cluster.getMachine(memberIds.remove(random.nextInt(memberIds.size())));
+    Machine partner = cluster.getMachine(memberIds.get(random.nextInt(memberIds.size())));
     cluster.writeTrace("the disk of %s stalls before a power loss", stalled);
     stalled.disk.setStalled(true);
     cluster.scheduler.runForMillis(random.nextInt(500, 2500));
@@ -121,7 +121,7 @@ final class FaultPhase {
     administrator.getLiveMachines().forEach(Machine::clearFaults);
   }
 
-  /** Returns whether a pair can have one member destroyed or retired and the other restarted. */
+  /** Returns whether a group can have one member destroyed or retired and all others restarted. */
   boolean canNeedForcedRecovery() {
     return hasDestruction && hasRestart;
   }
@@ -201,12 +201,11 @@ final class FaultPhase {
     }
   }
 
-  /** Prefers the members of shard 0's newest pair, so that faults pile up on one takeover. */
+  /** Prefers the members of shard 0's newest group, so that faults pile up on one takeover. */
   private Machine pickTarget() {
     List<Machine> machines = administrator.getLiveMachines();
-    Grant grant = cluster.getGrant(0);
-    Machine member =
-        cluster.getMachine((random.nextBoolean() ? grant.owner() : grant.standby()).postId());
+    List<Integer> memberIds = cluster.getGrant(0).getMemberIds();
+    Machine member = cluster.getMachine(memberIds.get(random.nextInt(memberIds.size())));
     return random.nextBoolean() && machines.contains(member)
         ? member
         : machines.get(random.nextInt(machines.size()));

@@ -33,7 +33,7 @@ final class FencedPostsHaveNoEffect implements Invariant {
   public void onGrant(Grant grant) {
     if (Eras.getEra(grant.epoch()) >= Eras.getEra(forcedRoster.version())
         && !grant.isFence()
-        && (isFenced(grant.owner().postId()) || isFenced(grant.standby().postId())))
+        && grant.getMemberIds().stream().anyMatch(this::isFenced))
       throw createViolation(grant + " names a fenced post");
   }
 

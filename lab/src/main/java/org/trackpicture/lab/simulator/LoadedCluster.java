@@ -64,6 +64,22 @@ final class LoadedCluster {
       int trackCount,
       int reportsPerSecond,
       long seed) {
+    this(
+        linkClasses,
+        precision,
+        trackCount,
+        reportsPerSecond,
+        ClusterSettings.DEFAULT_STANDBY_COUNT,
+        seed);
+  }
+
+  LoadedCluster(
+      List<LinkClass> linkClasses,
+      Precision precision,
+      int trackCount,
+      int reportsPerSecond,
+      int standbyCount,
+      long seed) {
     int postCount = linkClasses.size();
     List<LoadPost> posts =
         IntStream.range(0, postCount)
@@ -73,7 +89,8 @@ final class LoadedCluster {
                         ClusterLayout.getPostName(id), linkClasses.get(id) == LinkClass.RADIO))
             .toList();
     ClusterLayout layout =
-        ClusterLayout.createProduction(linkClasses, postCount, POLL_INTERVAL_MILLIS, 20_000);
+        ClusterLayout.createProduction(linkClasses, postCount, POLL_INTERVAL_MILLIS, 20_000)
+            .withStandbyCount(standbyCount);
     ClusterSettings defaults = layout.createSettings();
     cluster =
         new SimulatedCluster(
@@ -82,7 +99,8 @@ final class LoadedCluster {
                 precision,
                 defaults.shardMap(),
                 defaults.expiryMillis(),
-                defaults.maxTracksPerShard()),
+                defaults.maxTracksPerShard(),
+                defaults.standbyCount()),
             seed,
             null);
     lagMeter = new LagMeter(cluster.scheduler, postCount);

@@ -54,9 +54,16 @@ final class SavedHistory {
     return submission.result instanceof Result.Superseded superseded ? superseded.version() : 0;
   }
 
-  /** Declares that the current faults exceed a single loss, so that a recovery can lose updates. */
+  /**
+   * Declares that the current faults exceed the tolerated losses, so that a recovery can lose
+   * updates.
+   */
   void setLossPermitted(boolean isLossPermitted) {
     this.isLossPermitted = isLossPermitted;
+  }
+
+  boolean isLossPermitted() {
+    return isLossPermitted;
   }
 
   /**

@@ -43,7 +43,8 @@ final class ScenarioCluster {
             lab.precision(),
             new ShardMap(lab.getPostNames(), layout.shardsPerHome(), layout.poolShardCount()),
             lab.expiryMillis(),
-            ClusterSpec.DEFAULT_MAX_TRACKS_PER_SHARD);
+            ClusterSpec.DEFAULT_MAX_TRACKS_PER_SHARD,
+            lab.standbyCount());
     Roster roster =
         new Roster(
             1,

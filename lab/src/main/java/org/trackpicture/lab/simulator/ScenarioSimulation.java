@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.lab.agent.ConsolePlanner;
@@ -160,7 +161,7 @@ public final class ScenarioSimulation {
             grant.shard(),
             grant.epoch(),
             grant.owner().postId(),
-            List.of(grant.standby().postId()),
+            grant.standbys().stream().map(Incarnation::postId).toList(),
             grant.reason().name().toLowerCase(Locale.ROOT)));
   }
 

@@ -4,8 +4,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
@@ -13,9 +15,10 @@ import org.trackpicture.core.wire.ByteReader;
 
 /**
  * Promise 1: although a post can hold a state earlier, it shows it only after the logs of two posts
- * have synced that state or one that follows from it. A post derives the tombstones that it has
- * missed, so a tombstone needs only one on two disks between the version that it replaces and its
- * own.
+ * have synced that state or one that follows from it. Unless a recovery can have lost it, every
+ * member of the newest grant has synced it too, from then on. A post derives the tombstones that it
+ * has missed, so a tombstone needs only one on two disks between the version that it replaces and
+ * its own.
  */
 final class ShownOnlyWhenSaved implements Invariant {
   /**
@@ -31,6 +34,9 @@ final class ShownOnlyWhenSaved implements Invariant {
   private final Map<String, Set<TrackState>> tombstonesByTrackId = new HashMap<>();
   private final Map<TrackState, Copies> copiesByState = new HashMap<>();
   private final Map<LoggedTrack, Copies> lastCopiesByTrack = new HashMap<>();
+
+  private final Map<String, TrackState> shownStatesByTrackId = new HashMap<>();
+  private final Map<Integer, Grant> newestGrantsByShard = new HashMap<>();
 
   ShownOnlyWhenSaved(SavedHistory history) {
     this.history = history;
@@ -85,5 +91,35 @@ final class ShownOnlyWhenSaved implements Invariant {
       throw createViolation(
           "%s shows version %d of %s, which only posts %s have synced"
               .formatted(process, track.version(), track.id(), copies.postIds()));
+    requireCopiesAtMembers(track);
+    shownStatesByTrackId.merge(
+        track.id(), track, (held, shown) -> shown.version() > held.version() ? shown : held);
+  }
+
+  @Override
+  public void onGrant(Grant grant) {
+    Grant known = newestGrantsByShard.get(grant.shard());
+    if (known == null || grant.epoch() > known.epoch()) {
+      newestGrantsByShard.put(grant.shard(), grant);
+      shownStatesByTrackId.values().stream()
+          .filter(
+              track ->
+                  history.getShard(track.id()) == grant.shard()
+                      && !history.canBeExpired(track.observation().time()))
+          .forEach(this::requireCopiesAtMembers);
+    }
+  }
+
+  private void requireCopiesAtMembers(TrackState track) {
+    Grant grant = Objects.requireNonNull(newestGrantsByShard.get(history.getShard(track.id())));
+    BitSet postIds = copiesByState.getOrDefault(track, NO_COPIES).postIds();
+    if (!grant.canLackUpdatesOf(Generations.getGeneration(track.version()))
+        && !(history.isLossPermitted()
+            && grant.generation() > Generations.getGeneration(track.version()))
+        && history.isProtected(track.id(), track.version())
+        && !grant.getMemberIds().stream().allMatch(postIds::get))
+      throw createViolation(
+          "version %d of %s was shown, but of the members of %s only posts %s have synced it"
+              .formatted(track.version(), track.id(), grant, postIds));
   }
 }

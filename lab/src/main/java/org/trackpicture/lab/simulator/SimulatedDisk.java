@@ -100,6 +100,10 @@ final class SimulatedDisk {
       int lostCount =
           isFull || random.nextBoolean() ? unsyncedCount : random.nextInt(unsyncedCount + 1);
       records.subList(records.size() - lostCount, records.size()).clear();
+      // The next process syncs the log that it recovers.
+      while (openLog.unsyncedRecords.size() > lostCount) {
+        openLog.onRecord.accept(openLog.unsyncedRecords.remove(), true);
+      }
       openLog = null;
     }
   }

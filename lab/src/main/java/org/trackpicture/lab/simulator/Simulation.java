@@ -26,6 +26,9 @@ public final class Simulation {
   /** One seed in this many also runs a cluster with {@link Workload#enableVariedQuality}. */
   private static final int VARIED_QUALITY_SEED_INTERVAL = 7;
 
+  /** One seed in this many has a {@link DoubleLoss}, if its cluster can tolerate one. */
+  private static final int DOUBLE_LOSS_SEED_INTERVAL = 3;
+
   /** One seed in this many ends with {@link FaultPhase#runPowerLossBeforeSync}. */
   private static final int POWER_LOSS_SEED_INTERVAL = 10;
 
@@ -130,6 +133,7 @@ public final class Simulation {
     try {
       cluster.writeTrace("seed %s: %s", seed, cluster.layout);
       run(seed % BEARERS_SEED_INTERVAL == 3);
+      if (seed % DOUBLE_LOSS_SEED_INTERVAL == 2) runDoubleLoss();
       if (seed % POWER_LOSS_SEED_INTERVAL == 1) {
         workload.startLoad(50);
         runFaultPhase(FaultPhase::runPowerLossBeforeSync);
@@ -163,7 +167,7 @@ public final class Simulation {
     }
     for (int remaining = random.nextInt(1, 3); remaining > 0; remaining--) {
       workload.startLoad(random.nextInt(50, 300));
-      if (random.nextInt(10) == 0) runPairLoss();
+      if (random.nextInt(10) == 0) runGroupLoss();
       else runFaultPhase(FaultPhase::run);
     }
   }
@@ -177,11 +181,14 @@ public final class Simulation {
     requireConvergence(phase.canNeedForcedRecovery());
   }
 
-  /** Exceeds a single loss: a pair is destroyed, wiped, or cut off and wrongly declared lost. */
-  private void runPairLoss() {
+  /**
+   * Exceeds the tolerated losses: a whole group is destroyed, wiped, or cut off and wrongly
+   * declared lost.
+   */
+  private void runGroupLoss() {
     cluster.scheduler.runForMillis(random.nextInt(500, 3000));
     Grant grant = cluster.getGrant(random.nextInt(cluster.getShardCount()));
-    List<Integer> memberIds = List.of(grant.owner().postId(), grant.standby().postId());
+    List<Integer> memberIds = grant.getMemberIds();
     Roster roster = cluster.getRoster();
     long otherVoterCount =
         administrator.getPermanentMachines().stream()
@@ -192,7 +199,7 @@ public final class Simulation {
       runFaultPhase(FaultPhase::run);
       return;
     }
-    cluster.writeTrace("the pair %s is cut off", memberIds);
+    cluster.writeTrace("the group %s is cut off", memberIds);
     cluster.history.setLossPermitted(true);
     cluster.network.addCut(SimulatedNetwork.Cut.createPartition(memberIds));
     cluster.scheduler.runForMillis(random.nextInt(100, 5000));
@@ -216,6 +223,16 @@ public final class Simulation {
     cluster.scheduler.runForMillis(5000);
     requireConvergence(true);
     cluster.history.setLossPermitted(false);
+  }
+
+  private void runDoubleLoss() {
+    // A roster change of the previous phase can still be decided, and groups regain their size.
+    cluster.scheduler.runForMillis(10_000);
+    requireConvergence(true);
+    if (!administrator.hasPendingRetirement()) {
+      new DoubleLoss(cluster, workload, administrator.getPermanentMachines()).injectFaults();
+      requireConvergence(false);
+    }
   }
 
   private void runLastPhase(Consumer<List<Machine>> faultInjector) {

@@ -18,15 +18,15 @@ final class TakeoverTimer {
 
   /**
    * Runs {@code fault}, which silences {@code lost}, and submits reports at {@code ingress}.
-   * Returns the time until the first save in a new epoch, for the slowest shard whose pair had that
-   * post.
+   * Returns the time until the first save in a new epoch, for the slowest shard whose group had
+   * that post.
    */
   static long measureMillis(
       SimulatedCluster cluster, Workload workload, Machine lost, Machine ingress, Runnable fault) {
     Map<Grant, List<Submission>> reportsByOldGrant = new LinkedHashMap<>();
     for (int shard = 0; shard < cluster.getShardCount(); shard++) {
       Grant grant = cluster.getGrant(shard);
-      if (grant.owner().postId() == lost.postId || grant.standby().postId() == lost.postId)
+      if (grant.getMemberIds().contains(lost.postId))
         reportsByOldGrant.put(grant, new ArrayList<>());
     }
     long faultMillis = cluster.scheduler.getTrueWallMillis();

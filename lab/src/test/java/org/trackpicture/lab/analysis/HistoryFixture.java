@@ -297,6 +297,6 @@ final class HistoryFixture {
                         true,
                         index == OSPREY ? new LinkProfile(256, 25, 0) : null))
             .toList();
-    return new LabSpec(posts, false, Precision.STANDARD, 1_800_000, false);
+    return new LabSpec(posts, false, Precision.STANDARD, 1_800_000, 2, false);
   }
 }

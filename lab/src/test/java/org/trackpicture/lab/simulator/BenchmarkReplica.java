@@ -7,7 +7,6 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
@@ -111,8 +110,8 @@ final class BenchmarkReplica implements Clock, ClusterView, LinkListener, Pictur
 
   @Override
   public Grant getGrant(int shard) {
-    Pair pair = new Pair(1, new Incarnation(SOURCE_ID, 1), new Incarnation(SOURCE_ID, 1));
-    return new Grant(shard, pair, 0, Grant.Reason.BOOTSTRAP, List.of());
+    Incarnation source = new Incarnation(SOURCE_ID, 1);
+    return new Grant(shard, 1, source, List.of(source), 0, Grant.Reason.BOOTSTRAP);
   }
 
   @Override

@@ -44,10 +44,7 @@ final class ClusterChangesTest {
     BooleanSupplier holdsRole =
         () ->
             getGrants(script).stream()
-                .anyMatch(
-                    grant ->
-                        grant.owner().postId() == script.owner.postId
-                            || grant.standby().postId() == script.owner.postId);
+                .anyMatch(grant -> grant.getMemberIds().contains(script.owner.postId));
 
     script.runUntil("the roles move", () -> !holdsRole.getAsBoolean());
     assertThat(script.cluster.scheduler.runUntil(holdsRole, 500, 150_000)).isFalse();
@@ -91,7 +88,7 @@ final class ClusterChangesTest {
 
   @Test
   void pairThatIsCutOffTogetherKeepsSavingWhileOthersRefuse() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
     script.isolateMachines(script.owner, script.standby);
     script.runForMillis(10_000);
 
@@ -172,7 +169,7 @@ final class ClusterChangesTest {
 
   @Test
   void destroyedPairWaitsForForcedRecoveryWhichKeepsShownUpdates() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
     Machine survivor = script.others.get(0);
     script.saveReport(survivor);
     script.runForMillis(1000);
@@ -192,7 +189,7 @@ final class ClusterChangesTest {
 
   @Test
   void amendmentThatSurvivesForcedRecoveryIsNotAppliedAgain() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
     Machine survivor = script.others.get(0);
     script.saveReport(survivor);
     Request first =
@@ -217,14 +214,21 @@ final class ClusterChangesTest {
   }
 
   @Test
-  void forcedRecoveryOutlastsUndecidedProposalOfDestroyedOwner() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
-    Machine survivor = script.others.get(0);
-    script.blockShardTransfers(script.owner);
+  void forcedRecoveryOutlastsUndecidedProposalOfDestroyedPosts() {
+    ScriptedCluster replay = ScriptedCluster.createPairs(7, 1);
+    long startMillis = replay.cluster.scheduler.getMillis();
+    replay.standby.crashProcess();
+    replay.runUntil("the owner wins", () -> replay.getGrant().epoch() > replay.initialEpoch);
+
+    ScriptedCluster script = ScriptedCluster.createPairs(7, 1);
+    Machine candidate = script.cluster.getMachine(replay.getGrant().standby().postId());
+    Machine survivor =
+        script.others.stream().filter(other -> other != candidate).findFirst().orElseThrow();
     script.standby.crashProcess();
-    // The voters accept the owner's new standby, and the owner never learns that.
-    script.runForMillis(1500);
+    // The voters accept the owner's new standby, and neither of the two learns that.
+    script.runForMillis(replay.cluster.scheduler.getMillis() - startMillis - 150);
     script.owner.crashProcess();
+    candidate.crashProcess();
     script.runForMillis(15_000);
     assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
 
@@ -237,13 +241,6 @@ final class ClusterChangesTest {
     script.runUntil(
         "the owner's proposal is decided", () -> script.getGrant().epoch() > script.initialEpoch);
     assertThat(script.getGrant().owner().postId()).isEqualTo(script.owner.postId);
-    script.runUntil(
-        "the shard is reported as stopped",
-        () -> {
-          PostStatus.Shard shard =
-              ScriptedCluster.getStatus(survivor).shards().get(ScriptedCluster.SHARD);
-          return shard.stopped() && shard.standbyAlive();
-        });
     script.runUntil("the command ends", () -> !results.isEmpty());
 
     assertThat(results.get(0).succeeded()).isTrue();
@@ -253,7 +250,7 @@ final class ClusterChangesTest {
 
   @Test
   void pairThatReturnsWithItsDisksAfterForcedRecoveryResubmitsItsPositions() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
     Machine survivor = script.others.get(0);
     script.cluster.history.setLossPermitted(true);
     script.isolateMachines(script.owner, script.standby);

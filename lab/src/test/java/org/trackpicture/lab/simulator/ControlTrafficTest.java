@@ -18,18 +18,22 @@ class ControlTrafficTest {
   /** With two radios the quorum is 7, so the fast voters have two to spare after one loss. */
   private static final int SATELLITE_COUNT = 10;
 
-  private final ScriptedCluster script = createCluster();
-  private final Machine radio = script.cluster.getMachine(SATELLITE_COUNT);
-  private final Machine otherRadio = script.cluster.getMachine(SATELLITE_COUNT + 1);
+  private ScriptedCluster script;
+  private Machine radio;
+  private Machine otherRadio;
 
-  private static ScriptedCluster createCluster() {
+  private void startCluster(int standbyCount) {
     List<LinkClass> linkClasses =
         new ArrayList<>(Collections.nCopies(SATELLITE_COUNT, LinkClass.SATELLITE));
     linkClasses.addAll(List.of(LinkClass.RADIO, LinkClass.RADIO));
-    ScriptedCluster script =
-        new ScriptedCluster(linkClasses, ClusterLayout.DEFAULT_EXPIRY_MILLIS, 1);
+    script =
+        new ScriptedCluster(
+            ClusterLayout.of(linkClasses, ClusterLayout.DEFAULT_EXPIRY_MILLIS)
+                .withStandbyCount(standbyCount),
+            1);
     script.runForMillis(10_000);
-    return script;
+    radio = script.cluster.getMachine(SATELLITE_COUNT);
+    otherRadio = script.cluster.getMachine(SATELLITE_COUNT + 1);
   }
 
   /** Records the peers to which {@code sender} transmits from now on. */
@@ -51,6 +55,7 @@ class ControlTrafficTest {
 
   @Test
   void radioExchangesDatagramsOnlyWithItsHubsDuringATakeover() {
+    startCluster(2);
     List<Integer> receiverIds = recordReceivers(radio);
     script.runForMillis(2_000);
     List<Integer> hubIds = List.copyOf(receiverIds);
@@ -67,16 +72,18 @@ class ControlTrafficTest {
 
   @Test
   void radiosVoteWhenUndetectedLossesLeaveTooFewFastVoters() {
+    startCluster(2);
     script.owner.crashProcess();
     script.others.stream().limit(3).forEach(Machine::crashProcess);
     script.runUntil("takeover", () -> script.getGrant().epoch() > script.initialEpoch);
-    assertThat(script.getGrant().owner().postId()).isEqualTo(script.standby.postId);
+    assertThat(script.getGrant().owner().postId()).isEqualTo(script.members.get(2).postId);
     script.healAndConverge();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {SATELLITE_COUNT, SATELLITE_COUNT + 1})
   void changesOfRelayReachEveryPostWithoutADatagramBetweenTheRadios(int radioId) {
+    startCluster(2);
     Machine changingRadio = script.cluster.getMachine(radioId);
     List<Integer> receiverIds = recordReceivers(changingRadio);
     for (int lossCount = 1; lossCount <= 2; lossCount++) {
@@ -99,6 +106,7 @@ class ControlTrafficTest {
 
   @Test
   void radioLearnsTheLagOfARadioThatOnlyItsSecondHubHears() {
+    startCluster(1);
     // The second hub precedes the relay, and becomes the only other post that can be a relay.
     int relayId = script.getRelay(radio).postId;
     for (int postId = 0; postId < SATELLITE_COUNT; postId++) {
@@ -125,6 +133,7 @@ class ControlTrafficTest {
 
   @Test
   void radioTriesOneCandidateAndStaysConnectedWhenItsSecondHubIsLost() {
+    startCluster(1);
     List<Integer> receiverIds = recordReceivers(radio);
     script.runForMillis(2_000);
     int relayId = script.getRelay(radio).postId;

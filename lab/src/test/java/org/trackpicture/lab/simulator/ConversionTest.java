@@ -41,7 +41,10 @@ class ConversionTest {
 
     AdminCommand command = new AdminCommand.ForceRoster(List.of(), false);
     assertThat(ForcedRosterTest.executeCommand(script, script.owner, command).succeeded()).isTrue();
-    script.healAndConverge(script.others.toArray(Machine[]::new));
+    script.healAndConverge(
+        script.cluster.getMachines().stream()
+            .filter(machine -> !machine.isUp())
+            .toArray(Machine[]::new));
 
     assertThat(Histories.getHistory(script.standby).origin()).isEqualTo(History.Origin.CONVERSION);
     assertThat(script.getShownVersion(script.standby)).isPositive();

@@ -13,7 +13,7 @@ import org.trackpicture.core.post.PostStatus;
 
 /** All posts lose power, and the members of a pair start from old copies of their disks. */
 class CopiedDisksTest {
-  private final ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 3, 1);
+  private final ScriptedCluster script = ScriptedCluster.createPairs(LinkClass.LAN, 3, 1);
   private final Machine other = script.others.get(0);
 
   @Test
@@ -129,7 +129,7 @@ class CopiedDisksTest {
 
   @Test
   void diskThatWasSwitchedOffDoesNotResumeBesideAQuorumOfEmptyDisks() {
-    ScriptedCluster small = ScriptedCluster.createUniform(LinkClass.LAN, 3, 1);
+    ScriptedCluster small = ScriptedCluster.createPairs(LinkClass.LAN, 3, 1);
     List<Machine> machines = small.cluster.getMachines();
     small.saveReport(small.owner);
     small.standby.crashProcess();
@@ -171,7 +171,7 @@ class CopiedDisksTest {
 
   @Test
   void diskThatWasSwitchedOffDoesNotResumeBesideARestoredQuorum() {
-    ScriptedCluster large = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
+    ScriptedCluster large = ScriptedCluster.createPairs(LinkClass.LAN, 5, 1);
     List<Machine> machines = large.cluster.getMachines();
     large.saveReport(large.owner);
     machines.forEach(machine -> machine.getProcess().getPost().stopCleanly());
@@ -202,7 +202,7 @@ class CopiedDisksTest {
 
   @Test
   void majorityOfOldBundleCopiesWaitsForTheRemainingVoter() {
-    ScriptedCluster large = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
+    ScriptedCluster large = ScriptedCluster.createPairs(LinkClass.LAN, 5, 1);
     List<Machine> copied =
         large.cluster.getMachines().stream()
             .filter(machine -> machine != large.others.get(2))
@@ -215,7 +215,7 @@ class CopiedDisksTest {
 
   @Test
   void majorityOfCopiesCanForceARosterWithoutTheRemainingVoter() {
-    ScriptedCluster large = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
+    ScriptedCluster large = ScriptedCluster.createPairs(LinkClass.LAN, 5, 1);
     long savedVersion = large.saveReport(large.owner).version();
     large.cluster.getMachines().forEach(CopiedDisksTest::moveToNewDisk);
     large.cluster.getMachines().stream()

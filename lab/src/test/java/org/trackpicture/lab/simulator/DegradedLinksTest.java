@@ -28,7 +28,7 @@ class DegradedLinksTest {
   }
 
   private static boolean isMember(Grant grant, Machine machine) {
-    return grant.owner().postId() == machine.postId || grant.standby().postId() == machine.postId;
+    return grant.getMemberIds().contains(machine.postId);
   }
 
   private static boolean isHomeShard(LoadedCluster loaded, Grant grant) {

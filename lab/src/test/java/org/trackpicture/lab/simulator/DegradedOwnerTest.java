@@ -11,7 +11,7 @@ import org.trackpicture.lab.simulator.SimulatedNetwork.Cut;
 final class DegradedOwnerTest {
   @Test
   void ownerReplacesLostStandbyAfterDeferringToIt() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
     degradeOwnerLink(script);
     script.standby.crashProcess();
 
@@ -28,7 +28,7 @@ final class DegradedOwnerTest {
   void discardedRequestIsSentAgainToOwnerThatKeepsItsShard() {
     // After a reset, the owner's announcement reaches an ingress on a LAN before its retry is due.
     ScriptedCluster script =
-        new ScriptedCluster(
+        ScriptedCluster.createPairs(
             List.of(LinkClass.SATELLITE, LinkClass.SATELLITE, LinkClass.LAN),
             ClusterLayout.DEFAULT_EXPIRY_MILLIS,
             1);

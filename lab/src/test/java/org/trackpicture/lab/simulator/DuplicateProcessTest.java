@@ -70,7 +70,7 @@ class DuplicateProcessTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void deadReplacementDoesNotStopReturningProcess(boolean hearsPeersLate) {
-    ScriptedCluster script = ScriptedCluster.createSatellites(3, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(3, 1);
     Machine original = script.others.get(0);
     original.setMtuBytes(0);
     script.runForMillis(5_000);

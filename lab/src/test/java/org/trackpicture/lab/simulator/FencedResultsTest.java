@@ -14,7 +14,7 @@ import org.trackpicture.core.track.TrackState;
 class FencedResultsTest {
   @Test
   void resultOfTheFencedPostsIsNamedAsVoidAndBelongsToAnotherHistory() {
-    ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(LinkClass.LAN, 5, 1);
     script.saveReport(script.owner);
     Machine survivor = script.others.get(0);
     List<Machine> fenced = List.of(script.standby, script.others.get(1), script.others.get(2));
@@ -47,7 +47,7 @@ class FencedResultsTest {
   /** As in the previous test, the surviving owner has an update that was never acknowledged. */
   @Test
   void reportThatOnlyTheFencedStandbyShowedIsKept() {
-    ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(LinkClass.LAN, 5, 1);
     script.saveReport(script.owner);
     Machine survivor = script.others.get(0);
     List<Machine> fenced = List.of(script.standby, script.others.get(1), script.others.get(2));
@@ -77,7 +77,7 @@ class FencedResultsTest {
 
   @Test
   void forcedRecoveryMarksATrackAsUnconfirmedUntilItsNextReport() {
-    ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(LinkClass.LAN, 5, 1);
     Machine survivor = script.others.get(0);
     script.saveReport(script.owner);
     script.runForMillis(1_000);

@@ -99,7 +99,7 @@ final class ForcedRosterTest {
 
   @Test
   void dryRunAndAWrongListOfLostPostsChangeNothing() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(4, 4);
+    ScriptedCluster script = ScriptedCluster.createPairs(4, 4);
     script.isolateMachines(script.owner, script.standby);
     script.runForMillis(4000);
     Machine survivor = script.others.get(0);
@@ -139,7 +139,7 @@ final class ForcedRosterTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restartedSurvivorsKeepWhatOnlyOneOfTheirLogsHolds(boolean doesOwnerSurvive) {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 6);
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 6);
     script.isolateMachines(script.owner, script.standby);
     List<String> trackIds = script.saveTracks(script.owner, 20);
     List<Machine> survivors =
@@ -169,7 +169,7 @@ final class ForcedRosterTest {
 
   @Test
   void soleSurvivorKeepsThePictureUntilASecondPostIsAdded() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(3, 7);
+    ScriptedCluster script = ScriptedCluster.createPairs(3, 7);
     Machine survivor = script.others.get(0);
     List<String> trackIds = script.saveTracks(survivor, 20);
     script.runForMillis(2000);
@@ -187,7 +187,7 @@ final class ForcedRosterTest {
 
   @Test
   void soleSurvivorReplacesAnAddedPostThatNeverRuns() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(3, 7);
+    ScriptedCluster script = ScriptedCluster.createPairs(3, 7);
     Machine survivor = script.others.get(0);
     script.owner.crashProcess();
     script.standby.crashProcess();

@@ -13,7 +13,7 @@ import org.trackpicture.core.track.Request;
 class FullDiskStartTest {
   @Test
   void postThatStartsWithFullDiskServesPictureAndForwardsReports() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(3, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(3, 1);
     Machine machine = script.others.get(0);
     machine.crashProcess();
     machine.disk.setStalled(true);
@@ -32,7 +32,7 @@ class FullDiskStartTest {
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
   void shardResumesAfterAColdStartWithOneFullDiskInItsPair(boolean isOwner, boolean isCleanStop) {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
     Machine full = isOwner ? script.owner : script.standby;
     Machine partner = isOwner ? script.standby : script.owner;
     List<byte[]> oldRecords = partner.disk.copyDurableRecords();
@@ -61,7 +61,7 @@ class FullDiskStartTest {
   @ParameterizedTest
   @CsvSource({"true", "false"})
   void thirdPostResumesFromTheNewerOfTwoFullDisks(boolean isOwnerNewer) {
-    ScriptedCluster script = ScriptedCluster.createSatellites(7, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(7, 1);
     Machine older = isOwnerNewer ? script.standby : script.owner;
     List<byte[]> oldRecords = older.disk.copyDurableRecords();
     script.isolateMachines(script.owner, script.standby);
@@ -88,7 +88,7 @@ class FullDiskStartTest {
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
   void thirdPostResumesFromASoleFullDiskOnlyAfterACleanStop(boolean isOwner, boolean isCleanStop) {
-    ScriptedCluster script = ScriptedCluster.createSatellites(7, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(7, 1);
     Machine full = isOwner ? script.owner : script.standby;
     Machine lost = isOwner ? script.standby : script.owner;
     script.isolateMachines(full, lost);
@@ -113,7 +113,7 @@ class FullDiskStartTest {
   @ParameterizedTest
   @CsvSource({"true", "false"})
   void logOfAFullDiskKeepsTheAmendmentOfAnExpiredTrack(boolean isOwner) {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
     Machine full = isOwner ? script.owner : script.standby;
     Machine partner = isOwner ? script.standby : script.owner;
     Machine other = script.others.get(0);

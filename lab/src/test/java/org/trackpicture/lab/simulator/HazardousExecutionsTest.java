@@ -9,7 +9,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -42,17 +41,19 @@ final class HazardousExecutionsTest {
   }
 
   @Test
-  void updateWithLostAcknowledgementSurvivesAtOldOwnerWhenStandbyDiesBeforeInstallation() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+  void updateWithLostNoticeSurvivesAtOldOwnerWhenStandbyDiesBeforeItsCopyArrives() {
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
     script.blockShardTransfers(script.standby);
     script.addCut(Cut.oneWay(script.standby.postId, script.owner.postId));
     script.workload.submitReport(script.owner, script.trackId);
     script.runUntil("the standby saves", () -> script.getShownVersion(script.standby) > 0);
     long savedVersion = script.getShownVersion(script.standby);
     script.isolateMachines(script.owner);
-    script.runUntil("the standby wins", () -> script.getGrant().epoch() > script.initialEpoch);
-    Grant uninstalledGrant = script.getGrant();
-    assertThat(uninstalledGrant.owner().postId()).isEqualTo(script.standby.postId);
+    script.runForMillis(5000);
+    assertThat(script.getGrant().epoch())
+        .as("epoch while no candidate has the log")
+        .isEqualTo(script.initialEpoch);
+
     script.standby.crashProcess();
     script.runForMillis(8000);
 
@@ -60,12 +61,12 @@ final class HazardousExecutionsTest {
 
     assertThat(script.getShownVersion(script.owner)).isEqualTo(savedVersion);
     assertThat(script.getGrant().owner().postId()).isEqualTo(script.owner.postId);
-    assertThat(script.getGrant().generation()).isEqualTo(uninstalledGrant.generation());
+    assertThat(script.getGrant().generation()).isZero();
   }
 
   @Test
   void voteOfWipedVoterDoesNotDecideSecondGrant() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
     Machine wipedVoter = script.others.get(0);
     Machine lateVoter = script.others.get(1);
     script.isolateMachines(script.owner);

@@ -211,30 +211,38 @@ class LagLimitTest {
   @Test
   void fullLinkNearTheRateOfARadioStaysFastAndCompactsWithinTenSeconds() {
     for (long seed = 1; seed <= 3; seed++) {
-      assertThat(measureNarrowLinkLagMillis(1_100, 0, 20_000, seed)).isLessThan(10_000);
+      assertThat(measureNarrowLinkLagMillis(1_100, 1, 0, 20_000, seed)).isLessThan(10_000);
+    }
+  }
+
+  @Test
+  void fullLinkOfASecondStandbyCompactsWithinFifteenSeconds() {
+    for (long seed = 1; seed <= 3; seed++) {
+      assertThat(measureNarrowLinkLagMillis(1_100, 2, 0, 30_000, seed)).isLessThan(15_000);
     }
   }
 
   @Test
   void forwardedEntriesDoNotStarveTheStreamOfANarrowLink() {
-    assertThat(measureNarrowLinkLagMillis(1_000, 30_000, 40_000, 1)).isLessThan(10_000);
+    assertThat(measureNarrowLinkLagMillis(1_000, 2, 30_000, 40_000, 1)).isLessThan(10_000);
   }
 
   @Test
   @ExpectedFailure(bug = "narrow-link-never-compacts", message = "lag in ms")
   void narrowLinkCompactsInTime() {
-    assertLagsWithinLimit(1, seed -> measureNarrowLinkLagMillis(1_100, 2_000, 10_000, seed));
+    assertLagsWithinLimit(1, seed -> measureNarrowLinkLagMillis(1_100, 2, 2_000, 10_000, seed));
   }
 
   /** Returns the highest stated lag from {@code startMillis} to {@code endMillis} of the load. */
   private static long measureNarrowLinkLagMillis(
-      int linkKbps, int startMillis, int endMillis, long seed) {
+      int linkKbps, int standbyCount, int startMillis, int endMillis, long seed) {
     LoadedCluster loaded =
         new LoadedCluster(
             List.of(SATELLITE, SATELLITE, new LinkClass("narrow", linkKbps, 150, 0.005)),
             Precision.STANDARD,
             300,
             100,
+            standbyCount,
             seed);
     Machine narrow = loaded.cluster.getMachine(2);
     submitRandomLabels(loaded, new SplittableRandom(seed));

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.replication.PictureStatus;
@@ -20,16 +21,24 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.ShardMap;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Fast posts under load, through cut paths, lost posts and one busy shard. Times are simulated. */
 class LogReplicationLoadTest {
   private static final int POST_COUNT = 8;
 
   private static LoadedCluster startCluster(LinkClass linkClass) {
+    return startCluster(linkClass, ClusterSettings.DEFAULT_STANDBY_COUNT);
+  }
+
+  private static LoadedCluster startCluster(LinkClass linkClass, int standbyCount) {
     LoadedCluster loaded =
         new LoadedCluster(
-            Collections.nCopies(POST_COUNT, linkClass), Precision.STANDARD, 1_500, 500, 1);
+            Collections.nCopies(POST_COUNT, linkClass),
+            Precision.STANDARD,
+            1_500,
+            500,
+            standbyCount,
+            1);
     loaded.runForMillis(8_000);
     return loaded;
   }
@@ -144,7 +153,6 @@ class LogReplicationLoadTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "unpublished-updates", message = "lag in ms")
   void lossOfAPostKeepsEveryUpdateWithinTwoSeconds() {
     for (int delayMillis = 1_000; delayMillis < 1_100; delayMillis += 30) {
       LoadedCluster loaded = startCluster(LinkClass.SATELLITE);
@@ -160,10 +168,13 @@ class LogReplicationLoadTest {
     }
   }
 
-  @Test
-  void forwardersCarryAShardThatExceedsItsStandbysUplinkAlsoIfOneIsLost() {
+  /** The owner sends each entry to each standby. */
+  @ParameterizedTest
+  @CsvSource({"1, 0.85", "2, 0.9"})
+  void forwardersCarryAShardThatExceedsItsStandbysUplinkAlsoIfOneIsLost(
+      int standbyCount, double maxUplinkShare) {
     LinkClass linkClass = new LinkClass("narrow", 3_000, 150, 0.005);
-    LoadedCluster loaded = startCluster(linkClass);
+    LoadedCluster loaded = startCluster(linkClass, standbyCount);
     Machine owner = loaded.cluster.getMachine(0);
     ShardMap shardMap = loaded.cluster.settings.shardMap();
     int shard = shardMap.getShard("p0/busy");
@@ -191,7 +202,7 @@ class LogReplicationLoadTest {
             machine ->
                 (double) (machine.uplink.getTransmittedBytes() - startBytes.get(machine.postId))
                     / capacityBytes)
-        .allMatch(share -> share <= 0.85);
+        .allMatch(share -> share <= maxUplinkShare);
 
     int standbyId = loaded.cluster.getGrant(shard).standby().postId();
     loaded.cluster.getMachine(standbyId == 1 ? 2 : 1).crashProcess();

@@ -33,7 +33,7 @@ class LostStandbyTailTest {
 
   @Test
   void updateThatLostStandbyDidNotPublishIsShownBeforeItsReplacement() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
     saveUnpublishedUpdate(script, script.owner, script.standby, script.trackId);
 
     script.standby.crashProcess();
@@ -45,7 +45,7 @@ class LostStandbyTailTest {
 
   @Test
   void publicationDoesNotWaitForTheLongerTimeoutOfStandbyThatHasStalled() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
     // The short silence doubles the timeouts of the owner and its partners.
     script.isolateForMillis(script.owner, 1_000);
     script.runForMillis(10_000);
@@ -62,7 +62,7 @@ class LostStandbyTailTest {
 
   @Test
   void updateIsPublishedDuringTheVoteOnAPlannedChange() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
     script.cluster.executeAdminCommand(
         script.standby, new AdminCommand.DrainPost(script.standby.toString(), true));
     script.runForMillis(200);
@@ -77,7 +77,11 @@ class LostStandbyTailTest {
 
   @Test
   void radioOwnerPublishesThroughItsNextRelay() {
-    ScriptedCluster script = ScriptedCluster.createWithRadio(1);
+    ScriptedCluster script =
+        ScriptedCluster.createPairs(
+            LoadedClusters.createLinks(LinkClass.SATELLITE, 4, 1),
+            ClusterLayout.DEFAULT_EXPIRY_MILLIS,
+            1);
     script.runForMillis(10_000);
     Machine radio = script.cluster.getMachine(4);
     int shard = script.cluster.settings.shardMap().getShard(radio + "/1");

@@ -8,7 +8,7 @@ import org.trackpicture.core.post.PostStatus;
 
 /** A post has missed changes of the roster. */
 class OutdatedRosterTest {
-  private final ScriptedCluster script = ScriptedCluster.createSatellites(3, 1);
+  private final ScriptedCluster script = ScriptedCluster.createPairs(3, 1);
   private final Machine outdated = script.others.get(0);
 
   @Test
@@ -62,7 +62,7 @@ class OutdatedRosterTest {
 
   @Test
   void returningPostFormsQuorumWithAddedVoters() {
-    ScriptedCluster five = ScriptedCluster.createSatellites(5, 1);
+    ScriptedCluster five = ScriptedCluster.createPairs(5, 1);
     Machine returning = five.others.get(0);
     SimulatedNetwork.Cut outage = five.isolateMachines(returning);
     for (int postId = 5; postId < 9; postId++) {

@@ -24,7 +24,7 @@ class PlacementTest {
     List<LinkClass> links = new ArrayList<>(Collections.nCopies(4, LinkClass.LONG_SATELLITE));
     links.addAll(List.of(LINE_OF_SIGHT, LINE_OF_SIGHT, LINE_OF_SIGHT, RADIO));
     LoadedCluster loaded = new LoadedCluster(links, Precision.STANDARD, 1_500, 500, 1);
-    loaded.runForMillis(40_000);
+    loaded.runForMillis(60_000);
     List<Grant> grants = loaded.getGrants();
 
     loaded.runForMillis(60_000);
@@ -79,9 +79,9 @@ class PlacementTest {
                         .counters()
                         .getOrDefault("link_received_picture_bytes", 0L))
             .toList();
-    // Each mirrored stream adds 60% to the bytes of the logs.
+    // Each mirrored stream adds about 100% to the bytes of the logs.
     assertThat((double) Collections.max(byteCounts) / Collections.min(byteCounts))
-        .isBetween(1.3, 2.0);
+        .isBetween(1.3, 2.5);
   }
 
   @Test

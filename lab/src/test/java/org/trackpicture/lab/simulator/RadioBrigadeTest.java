@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trackpicture.lab.agent.Workload;
 import org.trackpicture.lab.history.Limits;
+import org.trackpicture.lab.history.ViolationKind;
 import org.trackpicture.lab.report.RunResult;
 import org.trackpicture.lab.scenario.Figure;
 import org.trackpicture.lab.scenario.Scenario;
@@ -24,10 +25,13 @@ class RadioBrigadeTest {
 
   @TempDir Path directory;
 
+  /** Only the last assertion is expected to fail. */
   @Test
+  @ExpectedFailure(bug = "radio-majority-stalls", message = "stalled shards")
   void partitionViolatesNoPromiseIfNoHubBecomesAStandby() throws IOException, InterruptedException {
     RunResult result = runPartition(2);
-    assertThat(result.hasViolations()).as(result.formatSummary()).isFalse();
+    assertThat(result.getViolationKinds()).isSubsetOf(ViolationKind.SHARD_STALLED);
+    assertThat(result.hasViolations()).as("stalled shards").isFalse();
   }
 
   @Test

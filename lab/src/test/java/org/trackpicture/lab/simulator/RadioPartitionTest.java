@@ -2,6 +2,7 @@ package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Grant;
@@ -69,15 +70,20 @@ class RadioPartitionTest {
     LoadedCluster loaded = startCluster(3, 9, 1_000, 200);
     List<Machine> radios = isolateRadios(loaded);
 
-    loaded.runForMillis(3_500);
+    boolean hasMovedAllShards =
+        loaded.cluster.scheduler.runUntil(
+            () ->
+                loaded.getGrants().stream()
+                    .allMatch(grant -> Collections.min(grant.getMemberIds()) >= 3),
+            50,
+            4_000);
+    loaded.runForMillis(1_000);
 
-    assertThat(loaded.getGrants())
-        .as("grants after 3.5 s")
-        .allMatch(grant -> Math.min(grant.owner().postId(), grant.standby().postId()) >= 3);
+    assertThat(hasMovedAllShards).as("grants after 4 s").isTrue();
     for (Machine radio : radios) {
       assertThat(LoadedCluster.getStatus(radio).shards())
           .extracting(PostStatus.Shard::grant)
-          .as("grants after 3.5 s")
+          .as("grants 1 s after the last decision")
           .isEqualTo(loaded.getGrants());
     }
   }

@@ -118,7 +118,7 @@ class RelayFailureTest {
   }
 
   @Test
-  void shardsOfRadioMoveToItsNextRelayInOneEpoch() {
+  void shardsOfRadioMoveToItsNextRelayInOneEpochAndGainAStandbyInTheNext() {
     for (int seed = 1; seed <= 5; seed++) {
       LoadedCluster loaded = startCluster(seed);
       loaded.runForMillis(5_000);
@@ -130,7 +130,9 @@ class RelayFailureTest {
       for (Grant previous : grants) {
         Grant grant = loaded.cluster.getGrant(previous.shard());
         assertThat(grant.standby().postId()).as("seed %d", seed).isEqualTo(getRelayId(loaded));
-        assertThat(grant.epoch()).as("seed %d", seed).isEqualTo(previous.epoch() + 1);
+        assertThat(grant.epoch()).as("seed %d", seed).isEqualTo(previous.epoch() + 2);
+        assertThat(grant.standby()).as("seed %d", seed).isEqualTo(previous.getLastStandby());
+        assertThat(grant.standbys()).hasSize(2);
       }
     }
   }

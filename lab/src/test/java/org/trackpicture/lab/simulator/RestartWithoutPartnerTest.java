@@ -10,7 +10,7 @@ import org.trackpicture.testing.ExpectedFailure;
 
 /** One member of a pair restarts, and the other does not return. */
 class RestartWithoutPartnerTest {
-  private final ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+  private final ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -58,16 +58,16 @@ class RestartWithoutPartnerTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "crash-without-partner", message = "epoch after the crash")
-  void diskOfCrashResumesShard() {
-    script.saveReport(script.owner);
-    script.owner.crashProcess();
-    script.standby.crashProcess();
-    script.standby.startProcess();
-    script.runForMillis(20_000);
+  void secondStandbyResumesShardWhenTheFirstCrashesWithItsOwner() {
+    ScriptedCluster group = ScriptedCluster.createSatellites(5, 1);
+    group.saveReport(group.owner);
+    group.owner.crashProcess();
+    group.standby.crashProcess();
+    group.standby.startProcess();
+    group.runForMillis(20_000);
 
-    assertThat(script.getGrant().epoch())
+    assertThat(group.getGrant().epoch())
         .as("epoch after the crash")
-        .isGreaterThan(script.initialEpoch);
+        .isGreaterThan(group.initialEpoch);
   }
 }

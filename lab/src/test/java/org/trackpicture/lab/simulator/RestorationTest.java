@@ -17,7 +17,7 @@ class RestorationTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void returningStandbyRestoresAmendmentsAndDropsAfterForcedRecovery(boolean standbyRestarts) {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
     Machine survivor = script.others.get(0);
     script.saveReport(survivor);
     List<String> trackIds = script.saveTracks(survivor, 2);

@@ -13,7 +13,7 @@ import org.trackpicture.core.track.TrackState;
 
 /** A cut-off pair amends and drops a track, which is reported again after a forced recovery. */
 class RetainedDropTest {
-  private final ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+  private final ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

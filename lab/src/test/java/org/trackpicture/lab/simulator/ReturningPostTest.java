@@ -44,7 +44,7 @@ class ReturningPostTest {
 
   @Test
   void forcedRecoveryKeepsTheTombstoneOfAStateThatIsStillValid() {
-    script = new ScriptedCluster(Collections.nCopies(7, LinkClass.LAN), EXPIRY_MILLIS, 1);
+    script = ScriptedCluster.createPairs(Collections.nCopies(7, LinkClass.LAN), EXPIRY_MILLIS, 1);
     present = script.others.get(0);
     absent = script.others.get(1);
     saveRequest(LongOutage.createLongLivedReport(script.workload, script.trackId));
@@ -143,7 +143,7 @@ class ReturningPostTest {
   private void startCluster(boolean isAbsentPostRadio, long expiryMillis) {
     List<LinkClass> linkClasses = new ArrayList<>(Collections.nCopies(4, LinkClass.LAN));
     linkClasses.add(isAbsentPostRadio ? LinkClass.RADIO : LinkClass.LAN);
-    script = new ScriptedCluster(linkClasses, expiryMillis, 1);
+    script = ScriptedCluster.createPairs(linkClasses, expiryMillis, 1);
     present = script.others.get(0);
     absent = script.others.get(2);
   }

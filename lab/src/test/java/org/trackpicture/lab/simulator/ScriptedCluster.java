@@ -27,13 +27,15 @@ final class ScriptedCluster {
   final Workload workload;
   final String trackId;
 
-  /** The members of {@link #SHARD}'s pair when the script starts. */
+  /** The members of {@link #SHARD}'s group when the script starts, the owner first. */
+  final List<Machine> members;
+
   final Machine owner;
 
   final Machine standby;
   final int initialEpoch;
 
-  /** The machines outside that pair, by post id. */
+  /** The machines outside that group, by post id. */
   final List<Machine> others;
 
   ScriptedCluster(List<LinkClass> linkClasses, long expiryMillis, long seed) {
@@ -50,15 +52,31 @@ final class ScriptedCluster {
     trackId = workload.getTrackId(SHARD, 100);
     owner = cluster.getMachine(getGrant().owner().postId());
     standby = cluster.getMachine(getGrant().standby().postId());
+    members = getGrant().getMemberIds().stream().map(cluster::getMachine).toList();
     initialEpoch = getGrant().epoch();
-    others =
-        cluster.getMachines().stream()
-            .filter(machine -> machine != owner && machine != standby)
-            .toList();
+    others = cluster.getMachines().stream().filter(machine -> !members.contains(machine)).toList();
   }
 
   static ScriptedCluster createSatellites(int postCount, long seed) {
     return createUniform(LinkClass.SATELLITE, postCount, seed);
+  }
+
+  /** Returns satellite posts with {@code standby_count = 1}. */
+  static ScriptedCluster createPairs(int postCount, long seed) {
+    return createPairs(LinkClass.SATELLITE, postCount, seed);
+  }
+
+  static ScriptedCluster createPairs(LinkClass linkClass, int postCount, long seed) {
+    return createPairs(
+        Collections.nCopies(postCount, linkClass), ClusterLayout.DEFAULT_EXPIRY_MILLIS, seed);
+  }
+
+  static ScriptedCluster createPairs(List<LinkClass> linkClasses, long expiryMillis, long seed) {
+    return createPairs(ClusterLayout.of(linkClasses, expiryMillis), seed);
+  }
+
+  static ScriptedCluster createPairs(ClusterLayout layout, long seed) {
+    return new ScriptedCluster(layout.withStandbyCount(1), seed);
   }
 
   static ScriptedCluster createUniform(LinkClass linkClass, int postCount, long seed) {

@@ -30,6 +30,8 @@ final class SealNoticeTest {
     script.cluster.network.removeAllCuts();
     script.isolateMachines(script.owner);
     script.runUntil("an epoch is decided", () -> script.getGrant().epoch() > script.initialEpoch);
+    // Acceptances that were sent before the isolation still arrive.
+    script.runForMillis(400);
     return script.getGrant().owner().postId() == script.owner.postId
         && getKnownEpoch(script.owner) == script.initialEpoch;
   }

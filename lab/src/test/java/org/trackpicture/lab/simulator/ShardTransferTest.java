@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.track.Result;
 
 class ShardTransferTest {
-  private final ScriptedCluster script = ScriptedCluster.createSatellites(6, 1);
+  private ScriptedCluster script;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void currentPostBecomesStandbyWithoutReceivingTheShard(boolean losesOwner) {
+  @CsvSource({"false,1", "true,1", "false,2", "true,2"})
+  void currentPostBecomesStandbyWithoutReceivingTheShard(boolean losesOwner, int standbyCount) {
+    script =
+        standbyCount == 1
+            ? ScriptedCluster.createPairs(6, 1)
+            : ScriptedCluster.createSatellites(6, 1);
     script.saveTracks(script.owner, 10_000);
     script.workload.startLoad(50);
     script.runForMillis(3_000);
@@ -23,8 +27,11 @@ class ShardTransferTest {
     lost.crashProcess();
     script.saveReport(script.others.get(0));
 
+    script.runUntil(
+        "the group is complete", () -> script.getGrant().standbys().size() == standbyCount);
     assertThat(sumCounter("shard_references_received")).isPositive();
-    assertThat(sumCounter("shard_states_received")).isEqualTo(stateCount);
+    // Only the tracks of the load have changed in the last second.
+    assertThat(sumCounter("shard_states_received") - stateCount).isLessThan(100);
 
     script.runForMillis(3_000);
     script.healAndConverge(lost);
@@ -32,6 +39,7 @@ class ShardTransferTest {
 
   @Test
   void computedCopyHoldsEverySavedTrackWhenTheOwnerIsLostToo() {
+    script = ScriptedCluster.createPairs(6, 1);
     List<String> trackIds = script.saveTracks(script.owner, 1_000);
     script.owner.crashProcess();
     script.saveReport(script.others.get(0));

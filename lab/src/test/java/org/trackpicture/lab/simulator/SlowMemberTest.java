@@ -24,7 +24,7 @@ class SlowMemberTest {
 
     runWithInputDelays(script, 2_500, Map.of(script.owner, 600));
 
-    assertThat(script.getGrant().owner().postId()).isEqualTo(script.standby.postId);
+    assertThat(script.getGrant().owner().postId()).isEqualTo(script.members.get(2).postId);
   }
 
   @Test

@@ -13,7 +13,7 @@ class SmallClusterTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void drainedPostReplacesAMemberWhoseDiskStalls(boolean isOwnerStalled) {
-    ScriptedCluster script = ScriptedCluster.createSatellites(3, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(3, 1);
     Post drained = script.others.get(0).getProcess().getPost();
     drained.setDraining(true);
     script.runUntil("the drain completes", () -> !drained.holdsRole());

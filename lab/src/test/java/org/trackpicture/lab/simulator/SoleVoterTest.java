@@ -12,7 +12,7 @@ import org.trackpicture.core.post.AdminResult;
 
 class SoleVoterTest {
   private final ScriptedCluster script =
-      new ScriptedCluster(
+      ScriptedCluster.createPairs(
           new ClusterLayout(
               Collections.nCopies(4, LinkClass.SATELLITE),
               1,

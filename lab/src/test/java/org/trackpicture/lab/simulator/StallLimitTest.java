@@ -33,6 +33,7 @@ class StallLimitTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "radio-standby-after-loss", message = "stall in ms")
   void radioBecomesTheOnlyStandbyAfterACrash() {
     assertStallsWithinLimit(
         1,
@@ -47,8 +48,7 @@ class StallLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "pair-cut-off-together", message = "stall in ms")
-  void pairIsCutOffTogether() {
+  void ownerAndFirstStandbyAreCutOffTogether() {
     assertStallsWithinLimit(
         1,
         seed -> {
@@ -95,18 +95,23 @@ class StallLimitTest {
         });
   }
 
+  /** Only the bound of 5 s is expected to fail. */
   @Test
+  @ExpectedFailure(bug = "link-rate-fall", message = "stall in ms with seed")
   void linkFallStallsNoShardOutsideItsHome() {
     assertStallsWithinLimit(
-        3,
+        6,
         seed -> {
           LoadedCluster loaded = startCluster(createLinks(LONG_SATELLITE, 5, 0), 4_000, seed);
           loaded.cluster.getMachine(2).setLinkClass(LinkClass.LONG_SATELLITE_AT_256_KBPS);
-          return StallMeter.measureMaxStallMillis(
-              loaded.cluster,
-              loaded.cluster.getMachine(0),
-              14_000,
-              shard -> !loaded.cluster.settings.shardMap().isHomeShard(shard, "p2"));
+          long stallMillis =
+              StallMeter.measureMaxStallMillis(
+                  loaded.cluster,
+                  loaded.cluster.getMachine(0),
+                  14_000,
+                  shard -> !loaded.cluster.settings.shardMap().isHomeShard(shard, "p2"));
+          assertThat(stallMillis).isLessThan(5_500);
+          return stallMillis;
         });
   }
 
@@ -231,7 +236,6 @@ class StallLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "post-lost-during-move", message = "stall in ms")
   void confirmedSavesContinueWhenAnOwnerIsLostDuringItsProposal() {
     assertStallsWithinLimit(
         12,
@@ -245,7 +249,6 @@ class StallLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "post-lost-during-move", message = "stall in ms")
   void confirmedSavesContinueWhenASuccessorIsLost() {
     assertStallsWithinLimit(
         12,
@@ -290,10 +293,8 @@ class StallLimitTest {
         });
   }
 
-  /** The owner's prepare phase has defeated the standby's first ballot. */
   @Test
-  @ExpectedFailure(bug = "gray-failure-takeover", message = "stall in ms")
-  void ownerOnlySendsDuringItsPreparePhase() {
+  void ownerOnlySendsBeforeItsOwnProposal() {
     checkOwnerThatOnlySends(500);
   }
 

@@ -8,7 +8,7 @@ import org.trackpicture.core.post.PostStatus;
 
 /** One of three voters restarts while another has a full or a stalled disk. */
 class StalledVoterTest {
-  private final ScriptedCluster script = ScriptedCluster.createSatellites(3, 1);
+  private final ScriptedCluster script = ScriptedCluster.createPairs(3, 1);
   private final Machine stalled = script.others.get(0);
   private final Machine restarted = script.standby;
 

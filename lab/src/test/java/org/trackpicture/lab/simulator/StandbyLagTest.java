@@ -3,6 +3,7 @@ package org.trackpicture.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.AdminCommand;
@@ -26,8 +27,8 @@ class StandbyLagTest {
   }
 
   @Test
-  void standbyThatHearsItsOwnerButMissesTheHandoffCountsItsLag() {
-    ScriptedCluster script = saveAfterMissedHandoff();
+  void standbyThatHearsItsOwnerButMissesTheTakeoverCountsItsLag() {
+    ScriptedCluster script = saveAfterMissedTakeover();
 
     assertThat(script.getShownVersion(script.standby)).isZero();
     assertThat(getLagMillis(script.standby, ScriptedCluster.SHARD)).isGreaterThan(200);
@@ -35,7 +36,7 @@ class StandbyLagTest {
 
   @Test
   void replacedStandbyStatesNoLessLagThanTheAgeOfAnUpdateThatItLacks() {
-    ScriptedCluster script = saveAfterMissedHandoff();
+    ScriptedCluster script = saveAfterMissedTakeover();
 
     assertThat(getLagMillis(script.standby, ScriptedCluster.SHARD))
         .as("lag of the replaced standby")
@@ -68,18 +69,19 @@ class StandbyLagTest {
     assertThat(getLagMillis(standby, shard)).isGreaterThanOrEqualTo(5_000);
   }
 
-  /** Returns 1.1 s after the new pair has saved a report. */
-  private static ScriptedCluster saveAfterMissedHandoff() {
+  /** Returns 1.1 s after the new group has saved a report. */
+  private static ScriptedCluster saveAfterMissedTakeover() {
     ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
-    for (Machine machine : List.of(script.standby, script.owner)) {
-      script.cluster.executeAdminCommand(
-          machine, new AdminCommand.DrainPost(machine.toString(), true));
-    }
-    script.runUntil(
-        "the owner stops",
-        () -> script.owner.getProcess().getPost().getSequencingEpoch(ScriptedCluster.SHARD) == 0);
-    script.others.forEach(
-        other -> script.addCut(SimulatedNetwork.Cut.oneWay(other.postId, script.standby.postId)));
+    // The decision reaches the first standby neither from the proposer nor from a voter.
+    Machine secondStandby = script.members.get(2);
+    Stream.concat(Stream.of(secondStandby), script.others.stream())
+        .forEach(
+            other ->
+                Stream.of(script.owner, script.standby)
+                    .forEach(
+                        member ->
+                            script.addCut(
+                                SimulatedNetwork.Cut.oneWay(other.postId, member.postId))));
     script.saveReport(script.others.get(0));
 
     script.runForMillis(1_100);

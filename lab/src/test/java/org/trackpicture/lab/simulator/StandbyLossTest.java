@@ -9,7 +9,7 @@ import org.trackpicture.core.cluster.Grant;
 
 /** The work that the loss of one of 16 satellite posts causes. All times are simulated. */
 class StandbyLossTest {
-  private final ScriptedCluster script = ScriptedCluster.createSatellites(16, 1);
+  private final ScriptedCluster script = ScriptedCluster.createPairs(16, 1);
   private final Machine lost = script.standby;
 
   private List<Grant> getGrants() {

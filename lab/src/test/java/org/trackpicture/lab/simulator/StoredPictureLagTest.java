@@ -22,7 +22,7 @@ class StoredPictureLagTest {
 
   @Test
   void clockThatPrecedesTheStoredPictureIsReportedUntilItIsSet() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(3, 1);
+    ScriptedCluster script = ScriptedCluster.createPairs(3, 1);
     Machine machine = script.others.get(0);
     long savedAtMillis = script.saveReport(script.owner).savedAtMillis();
     script.runForMillis(5_000);

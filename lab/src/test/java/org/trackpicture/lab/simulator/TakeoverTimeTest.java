@@ -35,7 +35,7 @@ final class TakeoverTimeTest {
   }
 
   @ParameterizedTest
-  @MethodSource("getDelaysMillis")
+  @MethodSource("getHandoffDelaysMillis")
   void ownerIsLostWhileItHandsOffItsShards(int delayMillis) {
     assertThat(measureOwnerLossDuringDrain(script -> script.owner, delayMillis))
         .isBetween(1L, PROMISED_MILLIS);
@@ -83,6 +83,11 @@ final class TakeoverTimeTest {
   private static void startDrain(ScriptedCluster script, Machine machine) {
     script.cluster.executeAdminCommand(
         machine, new AdminCommand.DrainPost(machine.toString(), true));
+  }
+
+  /** After 2 s, the drained owner holds no role that it could lose. */
+  private static IntStream getHandoffDelaysMillis() {
+    return getDelaysMillis().filter(delayMillis -> delayMillis <= 2_000);
   }
 
   private static IntStream getDelaysMillis() {

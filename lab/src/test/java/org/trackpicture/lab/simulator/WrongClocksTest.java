@@ -144,7 +144,7 @@ class WrongClocksTest {
   @ValueSource(booleans = {false, true})
   void stepOfClusterTimeExpiresNoTrackEarly(boolean restartsPair) {
     ScriptedCluster script =
-        new ScriptedCluster(Collections.nCopies(5, LinkClass.SATELLITE), EXPIRY_MILLIS, 1);
+        ScriptedCluster.createPairs(Collections.nCopies(5, LinkClass.SATELLITE), EXPIRY_MILLIS, 1);
     script.saveReport(script.owner);
 
     setOffsets(script.others, HOUR_MILLIS);

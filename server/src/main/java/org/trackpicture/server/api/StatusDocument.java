@@ -134,7 +134,10 @@ final class StatusDocument {
         addCount(owner, "owned_shard_count", 1);
         addCount(
             owner, "owned_track_count", status.picture().shards().get(grant.shard()).trackCount());
-        addCount(entriesById.get(grant.standby().postId()), "standby_shard_count", 1);
+        grant
+            .standbys()
+            .forEach(
+                standby -> addCount(entriesById.get(standby.postId()), "standby_shard_count", 1));
       }
     }
     document.putArray("posts").addAll(entriesById.values());
@@ -216,6 +219,10 @@ final class StatusDocument {
         .put("stopped", ownership.stopped())
         .put("withheld", replica.withheld())
         .put("lag_ms", replica.lagMillis());
+    ArrayNode standbys = entry.putArray("standbys");
+    if (grant != null) {
+      grant.standbys().forEach(standby -> standbys.add(findPostName(status, standby.postId())));
+    }
     PostStatus.OwnerChange change = ownership.ownerChange();
     if (change != null) {
       entry

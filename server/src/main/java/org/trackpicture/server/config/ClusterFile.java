@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterVersions;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
@@ -31,6 +32,7 @@ public record ClusterFile(
     Precision precision,
     int expirySeconds,
     int maxTracksPerShard,
+    int standbyCount,
     List<String> homeNames,
     int shardsPerHome,
     int poolShardCount,
@@ -50,7 +52,8 @@ public record ClusterFile(
         precision,
         new ShardMap(homeNames, shardsPerHome, poolShardCount),
         expirySeconds * 1000L,
-        maxTracksPerShard);
+        maxTracksPerShard,
+        standbyCount);
   }
 
   public ClusterFile withMembers(
@@ -62,6 +65,7 @@ public record ClusterFile(
         precision,
         expirySeconds,
         maxTracksPerShard,
+        standbyCount,
         homeNames,
         shardsPerHome,
         poolShardCount,
@@ -94,6 +98,7 @@ public record ClusterFile(
             table.getEnum("precision", Precision.STANDARD),
             table.getInt("expiry_seconds", MIN_EXPIRY_SECONDS, MAX_EXPIRY_SECONDS),
             table.getInt("max_tracks_per_shard", 1, MAX_TRACKS_PER_SHARD),
+            readStandbyCount(table),
             table.getStrings("home_names"),
             table.getInt("shards_per_home", 1, MAX_SHARD_COUNT),
             table.getInt("pool_shard_count", 1, MAX_SHARD_COUNT),
@@ -114,6 +119,11 @@ public record ClusterFile(
             urlsByPostName);
     table.rejectUnknownKeys();
     return cluster;
+  }
+
+  public static int readStandbyCount(TomlTable table) {
+    return table.getInt(
+        "standby_count", 1, Grant.MAX_STANDBY_COUNT, ClusterSettings.DEFAULT_STANDBY_COUNT);
   }
 
   public static void checkFormatVersion(TomlTable table) {
@@ -158,6 +168,7 @@ public record ClusterFile(
             .addValue("precision", precision.name().toLowerCase(Locale.ROOT))
             .addValue("expiry_seconds", expirySeconds)
             .addValue("max_tracks_per_shard", maxTracksPerShard)
+            .addValue("standby_count", standbyCount)
             .addValue("home_names", homeNames)
             .addValue("shards_per_home", shardsPerHome)
             .addValue("pool_shard_count", poolShardCount)

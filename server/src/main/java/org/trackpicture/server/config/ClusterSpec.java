@@ -1,6 +1,7 @@
 package org.trackpicture.server.config;
 
 import java.util.List;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Precision;
 
 /**
@@ -13,6 +14,7 @@ public record ClusterSpec(
     Precision precision,
     long expiryMillis,
     int maxTracksPerShard,
+    int standbyCount,
     boolean tls,
     List<PostSpec> posts) {
   public static final long DEFAULT_EXPIRY_MILLIS = 30 * 60_000L;
@@ -22,8 +24,14 @@ public record ClusterSpec(
     posts = List.copyOf(posts);
   }
 
-  /** Uses the default precision, expiry and shard size. */
+  /** Uses the default precision, expiry, shard size and number of standbys. */
   public ClusterSpec(boolean tls, List<PostSpec> posts) {
-    this(Precision.STANDARD, DEFAULT_EXPIRY_MILLIS, DEFAULT_MAX_TRACKS_PER_SHARD, tls, posts);
+    this(
+        Precision.STANDARD,
+        DEFAULT_EXPIRY_MILLIS,
+        DEFAULT_MAX_TRACKS_PER_SHARD,
+        ClusterSettings.DEFAULT_STANDBY_COUNT,
+        tls,
+        posts);
   }
 }

@@ -38,6 +38,23 @@ public record PostSpec(
     hostNames = List.copyOf(hostNames);
   }
 
+  PostSpec withoutVote() {
+    return new PostSpec(
+        name,
+        peerAddress,
+        peerBindAddress,
+        httpAddress,
+        cotAddress,
+        linkKbps,
+        false,
+        failureDomain,
+        preferredStandbys,
+        dataDirectory,
+        hostNames,
+        network,
+        backupBearers);
+  }
+
   /** Returns the base URL at which a client reaches the HTTP API. */
   public String getUrl(boolean tls) {
     return HostPort.parse(httpAddress)

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.track.Precision;
 
@@ -51,6 +52,7 @@ public final class RosterFile {
       posts.add(post);
       names.add(post.name());
     }
+    makeVoterCountOdd(postTables, posts);
     ClusterSpec spec =
         new ClusterSpec(
             table.getEnum("precision", Precision.STANDARD),
@@ -65,6 +67,7 @@ public final class RosterFile {
                 1,
                 ClusterFile.MAX_TRACKS_PER_SHARD,
                 ClusterSpec.DEFAULT_MAX_TRACKS_PER_SHARD),
+            ClusterFile.readStandbyCount(table),
             table.getBoolean("tls", !posts.stream().allMatch(PostSpec::isLoopback)),
             posts);
     table.rejectUnknownKeys();
@@ -86,6 +89,23 @@ public final class RosterFile {
       checkNetworks(postTables.get(index), posts.get(index), posts);
     }
     return spec;
+  }
+
+  /**
+   * An even number of voters tolerates no more losses than one voter fewer, and a partition can
+   * leave no side with a quorum. The last of the slowest posts without a {@code voter} key
+   * therefore does not vote. Four voters stay, because with three, a start needs all of them.
+   */
+  private static void makeVoterCountOdd(List<TomlTable> postTables, List<PostSpec> posts) {
+    long voterCount = posts.stream().filter(PostSpec::voter).count();
+    if (voterCount > 4 && voterCount % 2 == 0) {
+      IntStream.range(0, posts.size())
+          .filter(index -> !postTables.get(index).hasKey("voter"))
+          .reduce(
+              (slowest, index) ->
+                  posts.get(index).linkKbps() <= posts.get(slowest).linkKbps() ? index : slowest)
+          .ifPresent(index -> posts.set(index, posts.get(index).withoutVote()));
+    }
   }
 
   /** Default ports rise by 1 for each earlier post on the same host. */

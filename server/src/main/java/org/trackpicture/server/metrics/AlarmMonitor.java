@@ -279,7 +279,9 @@ public final class AlarmMonitor {
           posts.add(getPostName(status.roster(), grant.owner().postId()));
         }
         if (grant != null && !shard.standbyAlive()) {
-          posts.add(getPostName(status.roster(), grant.standby().postId()));
+          grant
+              .standbys()
+              .forEach(standby -> posts.add(getPostName(status.roster(), standby.postId())));
         }
         shardsByPosts.computeIfAbsent(posts, unused -> new ArrayList<>()).add(index);
       }

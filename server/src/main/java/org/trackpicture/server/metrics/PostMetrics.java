@@ -125,8 +125,8 @@ public final class PostMetrics {
         status -> countGrants(status, grant -> grant.owner().postId() == status.postId()));
     addStatusGauge(
         "standby_shards",
-        "Shards whose standby is this post.",
-        status -> countGrants(status, grant -> grant.standby().postId() == status.postId()));
+        "Shards of which this post is a standby.",
+        status -> countGrants(status, grant -> grant.getMemberIds().indexOf(status.postId()) > 0));
     addGauge(
         "streams",
         "Open streams of consoles and TAK clients.",

@@ -2,6 +2,7 @@ package org.trackpicture.server.runtime;
 
 import java.util.BitSet;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +48,9 @@ final class EventLog {
             + ": owner "
             + getPostName(grant.owner().postId())
             + ", standby "
-            + getPostName(grant.standby().postId())
+            + grant.standbys().stream()
+                .map(standby -> getPostName(standby.postId()))
+                .collect(Collectors.joining(" and "))
             + " ("
             + formatName(grant.reason())
             + ")");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +67,32 @@ class RosterFileTest {
     assertThatThrownBy(() -> loadRoster(ROSTER.replace(original, replacement)))
         .isInstanceOf(ConfigException.class)
         .hasMessageStartingWith(directory.resolve("roster.toml") + ": " + expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4, '', ''",
+    "5, '', ''",
+    "6, '', p5",
+    "6, link_kbps = 256, p0",
+    "6, voter = false, p0",
+    "7, voter = false, p0 p6",
+    "6, 'link_kbps = 256; voter = true', p5"
+  })
+  void evenVoterCountLosesItsSlowestDefaultVoter(
+      int postCount, String firstPostKeys, String expectedNonVoters) throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (int index = 0; index < postCount; index++) {
+      text.append("[[post]]\nname = \"p%d\"\nhost = \"127.0.0.1\"\n".formatted(index));
+      text.append(index == 0 ? firstPostKeys.replace("; ", "\n") + "\n" : "");
+    }
+
+    assertThat(
+            loadRoster(text.toString()).posts().stream()
+                .filter(post -> !post.voter())
+                .map(PostSpec::name)
+                .collect(Collectors.joining(" ")))
+        .isEqualTo(expectedNonVoters);
   }
 
   private ClusterSpec loadRoster(String text) throws IOException {

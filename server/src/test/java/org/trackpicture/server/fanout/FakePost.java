@@ -18,7 +18,6 @@ import java.util.function.Function;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.facts.RequestFacts;
@@ -180,10 +179,15 @@ public final class FakePost implements PostHandle, AutoCloseable {
     List<PictureStatus.Shard> replicas = new ArrayList<>();
     for (int shard = 0; shard < SETTINGS.shardMap().getShardCount(); shard++) {
       boolean reachable = shard != unreachableShard;
-      Pair pair = new Pair(1, new Incarnation(0, 1), new Incarnation(1, 1));
       shards.add(
           new PostStatus.Shard(
-              new Grant(shard, pair, 0, Grant.Reason.BOOTSTRAP, List.of()),
+              new Grant(
+                  shard,
+                  1,
+                  new Incarnation(0, 1),
+                  List.of(new Incarnation(1, 1)),
+                  0,
+                  Grant.Reason.BOOTSTRAP),
               NOW_MILLIS,
               reachable,
               reachable,

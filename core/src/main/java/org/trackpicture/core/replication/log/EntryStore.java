@@ -32,6 +32,7 @@ final class EntryStore {
 
   private final SortedEntries entries = new SortedEntries();
   private final NavigableMap<Integer, LogPosition> savedByEpoch = new TreeMap<>();
+  private final LogPosition[] notices = {LogPosition.NONE, LogPosition.NONE};
   private LogPosition commit = LogPosition.NONE;
   private long byteCount;
   private long addedByteCount;
@@ -59,7 +60,15 @@ final class EntryStore {
     return true;
   }
 
-  /** Records a commit, which must originate from the installed standby of its epoch. */
+  /** Records the notice of one of two standbys. Only notices of the same epoch make a commit. */
+  void addNotice(int standbyIndex, LogPosition position) {
+    notices[standbyIndex] = LogPosition.getLater(notices[standbyIndex], position);
+    if (notices[0].epoch() == notices[1].epoch()) {
+      markSaved(notices[0].isAfter(notices[1]) ? notices[1] : notices[0]);
+    }
+  }
+
+  /** Records a commit: every standby of that epoch has given notice of {@code position}. */
   void markSaved(LogPosition position) {
     commit = LogPosition.getLater(commit, position);
     boolean isFirstOfEpoch = !savedByEpoch.containsKey(position.epoch());

@@ -1,6 +1,8 @@
 package org.trackpicture.core.replication.log;
 
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 
@@ -24,6 +26,11 @@ final class FollowerProgress {
   private final ReplicatedLog log;
   private final int ownedEpoch;
   private final ArrayDeque<EntryStore.Range> fetches = new ArrayDeque<>();
+
+  /** The ends of the entries after {@code sentPosition} that were sent before their commit. */
+  private final ArrayDeque<LogPosition> earlyEnds = new ArrayDeque<>();
+
+  private LogPosition sentNotice = LogPosition.NONE;
   private State state = State.REPLICATE;
 
   /** Every entry up to here has been sent or omitted. */
@@ -86,7 +93,9 @@ final class FollowerProgress {
       LogEntry entry = findSuccessor(sentPosition);
       if (entry != null) {
         sentPosition = entry.end();
-        if (!isOmitted(entry)) {
+        if (takeEarlyEnd(entry.end())) {
+          markHeld(entry);
+        } else if (!isOmitted(entry)) {
           writeEntry(entry, output);
         }
       }
@@ -94,11 +103,41 @@ final class FollowerProgress {
     if (!sentPosition.isAfter(startPosition)) {
       return;
     }
-    if (sentPosition.equals(log.getPosition())) {
+    if (sentPosition.equals(log.getPosition()) && !log.isOwnNoticeAhead()) {
       writeClaim(output, nowMillis, 0);
     } else {
       output.writeCommit(log.getShard(), sentPosition);
     }
+  }
+
+  /** The first of two standbys sends its entries with its notice, without the second's. */
+  void writeUnsavedEntries(RecordOutput output, long nowMillis) {
+    LogPosition notice = log.getOwnNotice();
+    if (!log.isOwnNoticeAhead()
+        || !notice.isAfter(sentNotice)
+        || state != State.REPLICATE
+        || log.getPosition().isAfter(sentPosition)
+        || !output.hasCapacity()) {
+      return;
+    }
+    List<LogEntry> chain =
+        log.getStore().findChain(LogPosition.getLater(sentNotice, sentPosition), notice);
+    for (LogEntry entry : Objects.requireNonNullElse(chain, List.<LogEntry>of())) {
+      if (!isOmitted(entry)) {
+        output.writeEntry(log.getShard(), entry);
+        earlyEnds.add(entry.end());
+      }
+    }
+    sentNotice = notice;
+    writeClaim(output, nowMillis, 0);
+  }
+
+  private boolean takeEarlyEnd(LogPosition end) {
+    boolean wasSent = false;
+    while (!earlyEnds.isEmpty() && !earlyEnds.getFirst().isAfter(end)) {
+      wasSent = earlyEnds.removeFirst().equals(end);
+    }
+    return wasSent;
   }
 
   /** Writes the omitted entries that the follower has requested. */
@@ -125,8 +164,13 @@ final class FollowerProgress {
    * old.
    */
   void writeClaim(RecordOutput output, long nowMillis, long minAgeMillis) {
-    if (nowMillis - lastClaimMillis >= minAgeMillis
-        && log.getPosition().isAfter(LogPosition.NONE)) {
+    if (nowMillis - lastClaimMillis < minAgeMillis) {
+      return;
+    }
+    if (log.isOwnNoticeAhead() && sentNotice.equals(log.getOwnNotice())) {
+      lastClaimMillis = nowMillis;
+      output.writeNotice(log.getShard(), 0, sentNotice, log.getOwnNoticeAsOfMillis());
+    } else if (log.getPosition().isAfter(LogPosition.NONE)) {
       lastClaimMillis = nowMillis;
       output.writeClaim(
           log.getShard(),
@@ -154,6 +198,10 @@ final class FollowerProgress {
 
   private void writeEntry(LogEntry entry, RecordOutput output) {
     output.writeEntry(log.getShard(), entry);
+    markHeld(entry);
+  }
+
+  private void markHeld(LogEntry entry) {
     if (entry.previous().equals(heldPosition)) {
       heldPosition = entry.end();
       baseIndex = Math.max(baseIndex, heldPosition.index());

@@ -14,6 +14,7 @@ import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 
 /** Sends one peer the logs that it follows here, and the entries that this post forwards. */
 final class FollowerSession {
@@ -100,6 +101,13 @@ final class FollowerSession {
     }
   }
 
+  /** A follower that lacks the notice gets the first standby's commit, one hop later. */
+  void forwardNotice(int shard, LogPosition position) {
+    if (links.getQueuedBytes(peerId, Channel.PICTURE) <= MAX_QUEUED_BYTES) {
+      output.writeNotice(shard, 1, position, AsOfTimes.NEVER_MILLIS);
+    }
+  }
+
   void sendDueMessages(long nowMillis, int sessionCount) {
     if (nowMillis >= nextSendMillis) {
       sendRecords(nowMillis, sessionCount);
@@ -110,6 +118,7 @@ final class FollowerSession {
   private void sendRecords(long nowMillis, int sessionCount) {
     for (FollowerProgress progress : progresses) {
       progress.writeNewEntries(output, nowMillis);
+      progress.writeUnsavedEntries(output, nowMillis);
     }
     for (FollowerProgress progress : progresses) {
       progress.writeFetchedEntries(output);

@@ -61,7 +61,7 @@ final class ForwarderSelector {
         standbyIds[shard] = grant.standby().postId();
         demandKbps[grant.standby().postId()] +=
             rates.getKbps(shard) * Math.max(0, followerIds.length - 2);
-        demandKbps[grant.owner().postId()] += rates.getKbps(shard) * 2;
+        demandKbps[grant.owner().postId()] += rates.getKbps(shard) * (1 + grant.standbys().size());
       }
     }
     double meanShare =

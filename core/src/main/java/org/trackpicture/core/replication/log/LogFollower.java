@@ -67,7 +67,9 @@ final class LogFollower {
         new RecordFormat.Handler() {
           @Override
           public void onEntry(int shard, LogEntry entry) {
-            if (!logs.get(shard).getStore().addEntry(entry, nowMillis) && entry.isForwarded()) {
+            if (!logs.get(shard).getStore().addEntry(entry, nowMillis)
+                && entry.isForwarded()
+                && !logs.get(shard).hasLocalMember()) {
               fetchSchedule.onDuplicate();
             }
             applyQueue.addLog(logs.get(shard));
@@ -78,8 +80,18 @@ final class LogFollower {
             if (!isAhead) {
               followers.get(shard).onEntriesSent(position);
             }
+            logs.get(shard).getStore().markSaved(position);
+            addClaim(shard, position, asOfMillis);
+          }
+
+          @Override
+          public void onNotice(int shard, int standbyIndex, LogPosition position, long asOfMillis) {
+            logs.get(shard).getStore().addNotice(standbyIndex, position);
+            addClaim(shard, position, asOfMillis);
+          }
+
+          private void addClaim(int shard, LogPosition position, long asOfMillis) {
             ReplicatedLog log = logs.get(shard);
-            log.getStore().markSaved(position);
             if (asOfMillis != RecordFormat.NO_TIME) {
               log.addClaim(position, asOfMillis);
               followers.get(shard).getSources().onClaim(peerId, asOfMillis, nowMillis);
@@ -143,15 +155,15 @@ final class LogFollower {
     boolean areManySilent =
         areManyLate && latePrimaryIds.stream().filter(links::isSilent).count() > maxLateCount;
     for (ReplicatedLog log : logs) {
-      if (log.hasUnappliedCommit() && (followsAll || !log.isOwnedLocally())) {
+      if ((log.hasUnappliedCommit() || log.hasClaim())
+          && (followsAll || !log.isFedByLocalMember())) {
         applyQueue.addLog(log);
       }
       Grant grant = view.getGrant(log.getShard());
-      // A standby that does not hear its owner can also miss the grant that replaces it.
+      // A standby that does not hear another member can also miss the grant that replaces it.
       boolean follows =
           grant != null
-              && (log.getShardReplica().getPublishingEpoch() == 0
-                  || links.isSilent(grant.owner().postId()))
+              && (log.getShardReplica().getPublishingEpoch() == 0 || hasSilentPartner(grant))
               && (followsAll || view.getRelayId(grant.standby().postId()) == view.getLocalPostId());
       ShardFollower follower = followers.get(log.getShard());
       follower.updateSubscriptions(
@@ -164,6 +176,11 @@ final class LogFollower {
       fetchSchedule.onSearch(getMaxRoundTripMillis(), nowMillis);
       followers.forEach(follower -> follower.fetchLateEntries(nowMillis));
     }
+  }
+
+  private boolean hasSilentPartner(Grant grant) {
+    return grant.getMemberIds().stream()
+        .anyMatch(postId -> postId != view.getLocalPostId() && links.isSilent(postId));
   }
 
   private BitSet findLatePrimaries() {

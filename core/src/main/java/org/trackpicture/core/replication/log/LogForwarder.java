@@ -1,6 +1,7 @@
 package org.trackpicture.core.replication.log;
 
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
@@ -41,6 +42,19 @@ final class LogForwarder {
 
   /** Sends {@code message} to the followers, and to the standby, which may soon be one. */
   void forwardEntries(int ownerId, LogMessage.Forward message) {
+    forEachFollower(ownerId, session -> session.forwardEntries(message));
+    counters.getCounter("picture_entries_forwarded").add(message.entries().size());
+  }
+
+  /** Sends the notice of this post, the second standby of {@code grant}, to the followers. */
+  void forwardNotice(Grant grant, LogPosition position) {
+    if (!view.isRadio(view.getLocalPostId())) {
+      forEachFollower(
+          grant.owner().postId(), session -> session.forwardNotice(grant.shard(), position));
+    }
+  }
+
+  private void forEachFollower(int ownerId, Consumer<FollowerSession> action) {
 
     for (int peerId = 0; peerId < view.getRoster().posts().size(); peerId++) {
       if (peerId != view.getLocalPostId()
@@ -49,10 +63,9 @@ final class LogForwarder {
           && rates.followsLogs(peerId)
           && links.isHeard(peerId)
           && !links.isSilent(peerId)) {
-        server.openSession(peerId).forwardEntries(message);
+        action.accept(server.openSession(peerId));
       }
     }
-    counters.getCounter("picture_entries_forwarded").add(message.entries().size());
   }
 
   /**

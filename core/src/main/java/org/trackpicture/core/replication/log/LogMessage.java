@@ -29,7 +29,7 @@ sealed interface LogMessage extends PictureMessage.OfShard {
    * Starts or restarts a subscription.
    *
    * @param baseIndex the follower's watermark, from which a snapshot can be a difference
-   * @param ownedEpoch the epoch whose entries the follower has written itself, or 0
+   * @param ownedEpoch the epoch whose entries the follower holds as a member, or 0
    */
   record Subscribe(int shard, LogPosition position, @Signed long baseIndex, int ownedEpoch)
       implements LogMessage {}

@@ -19,7 +19,7 @@ public record LogPosition(int epoch, long index) implements Comparable<LogPositi
     return compareTo(other) > 0;
   }
 
-  static LogPosition getLater(LogPosition first, LogPosition second) {
+  public static LogPosition getLater(LogPosition first, LogPosition second) {
     return first.isAfter(second) ? first : second;
   }
 

@@ -130,18 +130,20 @@ final class LogRates {
    */
   private boolean sampleLagGrowth(int linkKbps, long elapsedMillis, long nowMillis) {
     boolean hasGrowingBacklog = false;
+    int lateCount = 0;
     for (ReplicatedLog log : logs) {
       ShardRate rate = rates.get(log.getShard());
       long asOfMillis = log.getShardReplica().getAsOfMillis();
       long lagMillis = asOfMillis == AsOfTimes.NEVER_MILLIS ? 0 : nowMillis - asOfMillis;
-      hasGrowingBacklog |=
-          log.hasUnappliedCommit()
-              && lagMillis > Math.max(TimeBase.LAG_BOUND_MILLIS, rate.meanLagMillis);
+      boolean isLate = lagMillis > Math.max(TimeBase.LAG_BOUND_MILLIS, rate.meanLagMillis);
+      hasGrowingBacklog |= isLate && log.hasUnappliedCommit();
+      lateCount += isLate ? 1 : 0;
       rate.meanLagMillis += (lagMillis - rate.meanLagMillis) / 4;
     }
+    // The entries that a second standby gets from owners can displace even the commits.
     boolean isGrowing =
         !view.isRadio(view.getLocalPostId())
-            && hasGrowingBacklog
+            && (hasGrowingBacklog || 2 * lateCount > logs.size())
             && rates.stream().mapToDouble(rate -> rate.kbps).sum() > FULL_LINK_SHARE * linkKbps;
     lagGrowthMillis = isGrowing ? lagGrowthMillis + elapsedMillis : 0;
     // After a burst, kbps stays high for seconds while only a shard's source is still behind.

@@ -6,7 +6,6 @@ import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.Clock;
@@ -90,16 +89,42 @@ public final class LogReplication {
     entries.forEach(logs.get(shard)::addEntry);
   }
 
-  /**
-   * Returns the entries up to {@code end} that the standby of the next epoch must be able to serve.
-   */
-  public List<LogEntry> getTail(int shard, LogPosition end) {
-    return logs.get(shard).getStore().getTail(end);
+  /** Returns the entries up to {@code end} that the first standby of {@code grant} must serve. */
+  public List<LogEntry> getTail(Grant grant, LogPosition end) {
+    int localId = view.getLocalPostId();
+    // The entries serve only followers, and would delay the start of an epoch among radios.
+    boolean hasFollower =
+        IntStream.range(0, view.getRoster().posts().size())
+            .anyMatch(
+                postId ->
+                    postId != localId
+                        && view.isReachable(postId)
+                        && !view.isSuspectedBy(postId, localId)
+                        && isFollower(postId));
+    return hasFollower ? logs.get(grant.shard()).getStore().getTail(end) : List.of();
   }
 
-  /** Returns the way from this post's log to {@code end}, which need not be saved, or null. */
-  public @Nullable LogReplay createReplay(int shard, LogPosition end) {
-    return logs.get(shard).createReplay(end);
+  /**
+   * Passes on the notice that this post has given as standby {@code standbyIndex} of {@code grant}.
+   * With two standbys each follower computes the commit itself, which saves a hop.
+   */
+  public void publishNotice(Grant grant, int standbyIndex, LogPosition position) {
+    ReplicatedLog log = logs.get(grant.shard());
+    if (standbyIndex == 0) {
+      log.setOwnNotice(position, grant.standbys().size() > 1);
+    } else {
+      forwarder.forwardNotice(grant, position);
+    }
+  }
+
+  /** Returns the index of this post's last notice as the first standby of {@code shard}. */
+  public long getOwnNoticeIndex(int shard) {
+    return logs.get(shard).getOwnNotice().index();
+  }
+
+  /** See {@link ReplicatedLog#confirmOwnNotice}. */
+  public void confirmOwnNotice(int shard, long untilMillis) {
+    logs.get(shard).confirmOwnNotice(untilMillis);
   }
 
   /** Returns whether the link of {@code postId} can carry the logs. */
@@ -107,14 +132,11 @@ public final class LogReplication {
     return rates.followsLogs(postId);
   }
 
-  /**
-   * Records that the standby of its epoch has saved {@code position}, and returns whether the log
-   * has reached it.
-   */
+  /** Records that {@code position} is saved, and returns whether the log has reached it. */
   public boolean commitEntries(int shard, LogPosition position) {
     ReplicatedLog log = logs.get(shard);
     log.getStore().markSaved(position);
-    if (isFollowing() || !log.isOwnedLocally()) {
+    if (isFollowing() || !log.isFedByLocalMember()) {
       log.applySavedEntries();
     }
     return !position.isAfter(log.getPosition());

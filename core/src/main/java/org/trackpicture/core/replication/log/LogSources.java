@@ -1,6 +1,7 @@
 package org.trackpicture.core.replication.log;
 
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.link.Links;
@@ -8,10 +9,10 @@ import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.ShardReplica;
 
 /**
- * Chooses the posts at which this one follows one shard. The <em>primary</em> is the standby, or
- * the relay of a standby that is a radio. While it does not deliver, another follower is a
- * <em>substitute</em>. Substitutes are tried in turn, so the logs of a lost pair converge to the
- * newest one among them.
+ * Chooses the posts at which this one follows one shard. The <em>primary</em> is the first standby,
+ * or the relay of one that is a radio. While it does not deliver, the second standby or another
+ * follower is a <em>substitute</em>. Substitutes are tried in turn, so the logs of a lost pair
+ * converge to the newest one among them.
  */
 final class LogSources {
   static final int NONE = -1;
@@ -94,10 +95,9 @@ final class LogSources {
    * {@code isSubstituteBusy} keeps a substitute that is sending a snapshot. With {@code
    * isOverloaded}, only an unreachable primary has one.
    */
-  void selectSources(
-      int standbyId, boolean isSubstituteBusy, boolean isOverloaded, long nowMillis) {
+  void selectSources(Grant grant, boolean isSubstituteBusy, boolean isOverloaded, long nowMillis) {
     long trialEndMillis = nowMillis + SourceMonitor.SOURCE_TRIAL_MILLIS;
-    int preferredId = view.getPreferredSource(standbyId);
+    int preferredId = view.getPreferredSource(grant.standby().postId());
     claimDueMillis = preferredId == primaryId ? claimDueMillis : Long.MAX_VALUE;
     boolean isPrimarySilent =
         !isPeer(preferredId) || links.isSilent(preferredId) || nowMillis >= claimDueMillis;
@@ -123,7 +123,9 @@ final class LogSources {
         ? nowMillis >= nextSubstituteMillis
         : !isCandidate(substituteId)
             || (nowMillis >= nextSubstituteMillis && !isCurrent && !isSubstituteBusy)) {
-      substituteId = findNextCandidate();
+      int lastStandbyId = grant.getLastStandby().postId();
+      substituteId =
+          substituteId == NONE && isCandidate(lastStandbyId) ? lastStandbyId : findNextCandidate();
       nextSubstituteMillis = trialEndMillis;
     }
     proposedStandbyId = NONE;

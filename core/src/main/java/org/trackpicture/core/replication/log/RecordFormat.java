@@ -6,8 +6,8 @@ import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
 /**
- * Codes the entries and commits, of any shards, that one post sends to another. Numbers are
- * differences from the session's earlier records, so each end keeps one instance.
+ * Codes the entries, notices and commits, of any shards, that one post sends to another. Numbers
+ * are differences from the session's earlier records, so each end keeps one instance.
  */
 final class RecordFormat {
   /** The as-of time of a commit that names none. */
@@ -22,6 +22,12 @@ final class RecordFormat {
      * asOfMillis}. With {@code isAhead}, the sender has yet to send entries up to it.
      */
     void onCommit(int shard, LogPosition position, long asOfMillis, boolean isAhead);
+
+    /**
+     * One of two standbys has synced {@code position}, and nothing after it was saved before the
+     * cluster time {@code asOfMillis}.
+     */
+    void onNotice(int shard, int standbyIndex, LogPosition position, long asOfMillis);
   }
 
   // The flags in the first byte of a record.
@@ -34,8 +40,10 @@ final class RecordFormat {
   private static final int HAS_DIGEST = 64;
   private static final int IS_FORWARDED = 128;
 
-  /** A flag of commits, which do not use {@link #STARTS_EPOCH}. */
+  // The flags of commits and notices, which do not use those of entries.
   private static final int IS_AHEAD = 16;
+  private static final int IS_NOTICE = 32;
+  private static final int IS_OF_SECOND_STANDBY = 64;
 
   /** Times are rounded down to this unit, which makes the usual difference one byte. */
   private static final int MILLIS_PER_TIME_UNIT = 20;
@@ -86,11 +94,22 @@ final class RecordFormat {
 
   void writeCommit(
       int shard, LogPosition position, long asOfMillis, boolean isAhead, ByteWriter writer) {
-    startRecord(
-        (asOfMillis == NO_TIME ? 0 : HAS_AS_OF) | (isAhead ? IS_AHEAD : 0),
+    writePosition(isAhead ? IS_AHEAD : 0, shard, position, asOfMillis, writer);
+  }
+
+  void writeNotice(
+      int shard, int standbyIndex, LogPosition position, long asOfMillis, ByteWriter writer) {
+    writePosition(
+        IS_NOTICE | (standbyIndex == 0 ? 0 : IS_OF_SECOND_STANDBY),
         shard,
         position,
+        asOfMillis,
         writer);
+  }
+
+  private void writePosition(
+      int flags, int shard, LogPosition position, long asOfMillis, ByteWriter writer) {
+    startRecord(flags | (asOfMillis == NO_TIME ? 0 : HAS_AS_OF), shard, position, writer);
     if (asOfMillis != NO_TIME) {
       long asOfUnits = Math.floorDiv(asOfMillis, MILLIS_PER_TIME_UNIT);
       writer.writeSigned(asOfUnits - lastAsOfUnits);
@@ -126,12 +145,14 @@ final class RecordFormat {
       }
       if ((flags & IS_ENTRY) != 0) {
         handler.onEntry(lastShard, readEntry(flags, state, reader));
+        continue;
+      }
+      long asOfMillis = (flags & HAS_AS_OF) != 0 ? readAsOfMillis(reader) : NO_TIME;
+      if ((flags & IS_NOTICE) != 0) {
+        handler.onNotice(
+            lastShard, (flags & IS_OF_SECOND_STANDBY) != 0 ? 1 : 0, state.position, asOfMillis);
       } else {
-        handler.onCommit(
-            lastShard,
-            state.position,
-            (flags & HAS_AS_OF) != 0 ? readAsOfMillis(reader) : NO_TIME,
-            (flags & IS_AHEAD) != 0);
+        handler.onCommit(lastShard, state.position, asOfMillis, (flags & IS_AHEAD) != 0);
       }
     }
   }

@@ -57,14 +57,17 @@ final class RecordOutput {
 
   /** Writes a commit with the local time before which nothing after {@code position} was saved. */
   void writeClaim(int shard, LogPosition position, long asOfMillis, boolean isAhead) {
-    format.writeCommit(
-        shard,
-        position,
-        asOfMillis == AsOfTimes.NEVER_MILLIS
-            ? RecordFormat.NO_TIME
-            : asOfMillis + AsOfTimes.getClusterOffsetMillis(view, clock),
-        isAhead,
-        writer);
+    format.writeCommit(shard, position, toClusterMillis(asOfMillis), isAhead, writer);
+  }
+
+  void writeNotice(int shard, int standbyIndex, LogPosition position, long asOfMillis) {
+    format.writeNotice(shard, standbyIndex, position, toClusterMillis(asOfMillis), writer);
+  }
+
+  private long toClusterMillis(long asOfMillis) {
+    return asOfMillis == AsOfTimes.NEVER_MILLIS
+        ? RecordFormat.NO_TIME
+        : asOfMillis + AsOfTimes.getClusterOffsetMillis(view, clock);
   }
 
   void flushRecords() {

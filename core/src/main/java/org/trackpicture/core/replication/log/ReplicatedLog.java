@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
-import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
@@ -46,6 +45,12 @@ final class ReplicatedLog {
   private LogReader reader;
   private SlotEntries slotEntries;
   private boolean hasFailed;
+
+  // This post's last notice as the first standby, and the local time before which nothing after it
+  // was saved.
+  private LogPosition ownNotice = LogPosition.NONE;
+  private long ownNoticeAsOfMillis = AsOfTimes.NEVER_MILLIS;
+  private boolean hasSecondStandby;
 
   ReplicatedLog(
       Clock clock,
@@ -142,12 +147,32 @@ final class ReplicatedLog {
     return new LogReader(settings.precision(), List.of());
   }
 
-  /** Returns null if this log has passed {@code end} or lacks an entry before it. */
-  @Nullable LogReplay createReplay(LogPosition end) {
-    List<LogEntry> entries = store.findChain(position, end);
-    return entries == null
-        ? null
-        : new LogReplay(reader.createCopy(), getShardReplica().getTombstones(), entries);
+  void setOwnNotice(LogPosition notice, boolean hasSecondStandby) {
+    ownNotice = notice;
+    this.hasSecondStandby = hasSecondStandby;
+  }
+
+  LogPosition getOwnNotice() {
+    return ownNotice;
+  }
+
+  long getOwnNoticeAsOfMillis() {
+    return ownNoticeAsOfMillis;
+  }
+
+  /** Returns whether followers can compute a later commit than this post from its notice. */
+  boolean isOwnNoticeAhead() {
+    return hasSecondStandby && ownNotice.isAfter(position);
+  }
+
+  /** Records that no later epoch saved anything before the local time {@code untilMillis}. */
+  void confirmOwnNotice(long untilMillis) {
+    ownNoticeAsOfMillis = Math.max(ownNoticeAsOfMillis, untilMillis);
+    if (!ownNotice.isAfter(position)) {
+      replica.advanceAsOf(shard, untilMillis, untilMillis);
+    } else if (untilMillis > getAsOfMillis()) {
+      addClaim(ownNotice, untilMillis + AsOfTimes.getClusterOffsetMillis(view, clock));
+    }
   }
 
   /** Continues from the saved {@code newPosition}, to which the caller brings the replica. */
@@ -159,20 +184,30 @@ final class ReplicatedLog {
     slotEntries = new SlotEntries(replica);
   }
 
-  /** Returns whether a commit, or the as-of time of one, has not taken effect. */
   boolean hasUnappliedCommit() {
-    return store.getCommit().isAfter(position) || !claims.isEmpty();
+    return store.getCommit().isAfter(position);
+  }
+
+  boolean hasClaim() {
+    return !claims.isEmpty();
   }
 
   /**
-   * Returns whether this post is the owner. An owner that takes a stream applies no entries,
-   * because each track that it got from them would restart its subscription.
+   * Returns whether this post is a member that does not publish. If it takes a stream, it applies
+   * no entries, because each track that it got from them would restart its subscription.
    */
-  boolean isOwnedLocally() {
+  boolean isFedByLocalMember() {
     Grant grant = view.getGrant(shard);
     return grant != null
-        && grant.owner().postId() == view.getLocalPostId()
+        && hasLocalMember()
+        && grant.standby().postId() != view.getLocalPostId()
         && getShardReplica().getPublishingEpoch() == 0;
+  }
+
+  /** A member gets each entry from the owner, also one that a forwarder sends. */
+  boolean hasLocalMember() {
+    Grant grant = view.getGrant(shard);
+    return grant != null && grant.getMemberIds().contains(view.getLocalPostId());
   }
 
   /** Applies all saved entries that continue the log. */

@@ -69,10 +69,16 @@ final class ShardFollower {
     if (grant == null) {
       sources.clearSources();
     } else {
-      sources.selectSources(grant.standby().postId(), isSubstituteBusy, isOverloaded, nowMillis);
-      boolean isOwner =
-          grant.owner().postId() == view.getLocalPostId() && view.isAlive(grant.owner());
-      ownedEpoch = isOwner ? grant.epoch() : ownedEpoch;
+      sources.selectSources(grant, isSubstituteBusy, isOverloaded, nowMillis);
+      // The owner has written the entries, and the second standby gets them from the owner.
+      boolean holdsEntries =
+          grant.getMembers().stream()
+              .anyMatch(
+                  member ->
+                      member.postId() == view.getLocalPostId()
+                          && !member.equals(grant.standby())
+                          && view.isAlive(member));
+      ownedEpoch = holdsEntries ? grant.epoch() : 0;
     }
     boolean restarts = log.takeFailure() || ownedEpoch != oldOwnedEpoch;
     if (!log.getPosition().equals(checkedPosition)) {

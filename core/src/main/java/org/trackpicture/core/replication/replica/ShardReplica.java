@@ -91,16 +91,6 @@ public final class ShardReplica {
     return states;
   }
 
-  public List<TrackState> getTombstones() {
-    List<TrackState> tombstones = new ArrayList<>(tombstoneCount);
-    for (int index = 0; tombstones.size() < tombstoneCount; index++) {
-      if (entries.get(index).isDropped()) {
-        tombstones.add(entries.get(index).getState());
-      }
-    }
-    return tombstones;
-  }
-
   public List<TrackState> getLiveStates() {
     return entries.stream()
         .filter(entry -> !entry.isDropped())

@@ -42,6 +42,12 @@ final class RelaySelector {
    */
   private static final long SILENT_RELAY_CONTACT_MILLIS = 700;
 
+  /** A shorter silence of all posts loses too few datagrams to make the relay look impaired. */
+  private static final long MIN_OWN_OUTAGE_MILLIS = 400;
+
+  /** In a cold start, a radio can catch up this long before most fast posts have. */
+  private static final long COLD_START_MILLIS = 20_000;
+
   /** The ranking follows the announcements within this time. */
   private static final long RANKING_SETTLING_MILLIS = 750;
 
@@ -56,6 +62,8 @@ final class RelaySelector {
   private final ClusterSettings settings;
   private final Links links;
   private final ClusterView view;
+  private final long startMillis;
+
   private int relayId = NONE;
   private int backupId = NONE;
   private boolean hasRelayLostStream;
@@ -73,6 +81,7 @@ final class RelaySelector {
     this.settings = settings;
     this.links = links;
     this.view = view;
+    startMillis = clock.getMonotonicMillis();
   }
 
   int getRelayId() {
@@ -125,7 +134,7 @@ final class RelaySelector {
     }
 
     nextRankingMillis = nowMillis + 2 * TimeBase.REFRESH_INTERVAL_MILLIS;
-    if (nowMillis - findLastContactMillis() > SILENT_RELAY_CONTACT_MILLIS) {
+    if (nowMillis - findLastContactMillis() > MIN_OWN_OUTAGE_MILLIS) {
       ownOutageMillis = nowMillis;
     }
     if (backupId != NONE && view.isRadio(backupId)) {
@@ -248,7 +257,8 @@ final class RelaySelector {
 
   private boolean isColdStart() {
     int[] otherIds = getMembers().filter(postId -> postId != relayId && isUsable(postId)).toArray();
-    return !view.isEligible(view.getLocalPostId())
+    return (!view.isEligible(view.getLocalPostId())
+            || clock.getMonotonicMillis() - startMillis < COLD_START_MILLIS)
         && 2 * IntStream.of(otherIds).filter(view::isEligible).count() < otherIds.length;
   }
 

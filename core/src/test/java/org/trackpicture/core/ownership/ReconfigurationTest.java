@@ -2,15 +2,18 @@ package org.trackpicture.core.ownership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Grant.Reason;
 import org.trackpicture.core.link.PathQuality;
 import org.trackpicture.core.link.ScriptedLinks;
 import org.trackpicture.core.ownership.ScriptedShard.Member;
 
-class SuccessionTest {
+class ReconfigurationTest {
   private static final long REACTION_MILLIS = ScriptedLinks.TIMEOUT_MILLIS + 400;
 
   private final ScriptedShard shard = new ScriptedShard(true);
@@ -125,7 +128,7 @@ class SuccessionTest {
   @Test
   void proposedStandbyContinuesIfTheOldStandbyIsLostDuringItsTakeover() {
     shard.isolateMember(owner);
-    shard.runUntil(standby::isSendingLog);
+    shard.runUntil(standby::hasSealed);
     shard.runStep();
 
     assertThatOthersContinueWithout(standby);
@@ -137,6 +140,21 @@ class SuccessionTest {
     shard.runUntil(() -> shard.getGrant().epoch() == 2);
 
     assertThatOthersContinueWithout(owner);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void groupOfThreeRemovesALostMemberWithoutACopyAndThenAddsAnother(int lostIndex) {
+    ScriptedShard group = new ScriptedShard(true, 2);
+    List<Integer> survivorIds = new ArrayList<>(group.getGrant().getMemberIds());
+    group.isolateMember(group.members.get(survivorIds.remove(lostIndex)));
+
+    group.runUntil(() -> group.getGrant().epoch() == 2);
+    assertThat(group.getGrant().getMemberIds()).containsExactlyInAnyOrderElementsOf(survivorIds);
+
+    group.runForMillis(5_000);
+    assertThat(group.getGrant().epoch()).isEqualTo(3);
+    assertThat(group.getGrant().getMemberIds()).hasSize(3).containsAll(survivorIds);
   }
 
   private void assertThatOthersContinueWithout(Member lastMember) {

@@ -1,0 +1,72 @@
+package org.trackpicture.core.ownership;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.replication.replica.ReplicaEntry;
+import org.trackpicture.core.replication.replica.ShardReplica;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * Estimates from this post's replica of one shard which states another post's holds. A wrong
+ * estimate fails the digest of a transfer, and costs only time.
+ */
+final class ReplicaEstimator {
+  /** Covers the difference between two posts' estimates of cluster time. */
+  private static final long CLOCK_MARGIN_MILLIS = 100;
+
+  /** A follower lacks at most this much of the last updates before its source fell silent. */
+  private static final long FOLLOWER_LAG_MILLIS = 500;
+
+  private static final int MAX_SAMPLE_COUNT = 64;
+
+  /** {@code index} was saved by the cluster time {@code timeMillis}. */
+  private record Sample(long timeMillis, long index) {}
+
+  private final ClusterView view;
+  private final ShardReplica replica;
+  private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+
+  ReplicaEstimator(ClusterView view, ShardReplica replica) {
+    this.view = view;
+    this.replica = replica;
+  }
+
+  void sampleWatermark() {
+    if (samples.isEmpty() || samples.getLast().index() != replica.getWatermark()) {
+      if (samples.size() == MAX_SAMPLE_COUNT) {
+        samples.removeFirst();
+      }
+      samples.add(new Sample(view.getClusterTimeMillis(), replica.getWatermark()));
+    }
+  }
+
+  /** Returns an index that a post which follows the log has reached, or 0. */
+  long estimateFollowerIndex() {
+    return samples.isEmpty()
+        ? 0
+        : findSavedIndex(
+            Math.max(
+                    samples.getLast().timeMillis(),
+                    view.getClusterTimeMillis() - TimeBase.LAG_BOUND_MILLIS)
+                - FOLLOWER_LAG_MILLIS);
+  }
+
+  /** Returns an index that was saved by {@code clusterTimeMillis} of another post, or 0. */
+  long findSavedIndex(long clusterTimeMillis) {
+    return samples.stream()
+        .filter(sample -> sample.timeMillis() <= clusterTimeMillis - CLOCK_MARGIN_MILLIS)
+        .mapToLong(Sample::index)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the states that have not changed after {@code index}. */
+  List<TrackState> getStatesUpTo(long index) {
+    return replica.getEntries().stream()
+        .filter(entry -> entry.indexBound <= index)
+        .map(ReplicaEntry::getState)
+        .toList();
+  }
+}

@@ -1,0 +1,137 @@
+package org.trackpicture.core.ownership;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.List;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.messaging.Message;
+import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.ownership.ShardMessages.GrantMessage;
+import org.trackpicture.core.replication.log.LogEntry;
+import org.trackpicture.core.replication.log.LogPosition;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.Hashes;
+import org.trackpicture.core.wire.Signed;
+
+/** The messages between a {@link ShardSender} and a {@link ShardReceiver}. */
+final class TransferMessages {
+  private TransferMessages() {}
+
+  /** What the chunks of a transfer apply to. Ordinals are part of the wire format. */
+  enum Base {
+    /** No chunks follow, because the receiver's log is expected at the position already. */
+    STORED_LOG,
+    PRESENT_REPLICA,
+    /** The replica as of the receiver's {@link TransferRejection}. */
+    REPORTED_REPLICA,
+    EMPTY_SHARD
+  }
+
+  /**
+   * Starts a transfer of the log that ends at {@code position}, and ends the sender's previous one.
+   *
+   * @param startsEpoch whether the owner of {@code grant} starts its epoch from that log. Otherwise
+   *     the receiver is a candidate for the next grant.
+   * @param retentionMillis a cluster time. Each post collects tombstones by itself, so those that
+   *     are past retention by then come from the chunks alone.
+   * @param hasAllTombstones whether every tombstone comes from the chunks
+   * @param tail the last entries, which the first standby serves
+   */
+  record TransferStart(
+      Grant grant,
+      long transferId,
+      boolean startsEpoch,
+      LogPosition position,
+      Base base,
+      long retentionMillis,
+      boolean hasAllTombstones,
+      List<LogEntry> tail)
+      implements GrantMessage {
+    @Override
+    public MessageType getType() {
+      return MessageType.TRANSFER_START;
+    }
+
+    /** Returns whether the receiver ignores {@code state} in its replica. */
+    boolean replacesTombstone(TrackState state, ClusterSettings settings) {
+      return state.dropped()
+          && (hasAllTombstones || settings.isPastRetention(state, retentionMillis));
+    }
+  }
+
+  /**
+   * Part of the states that differ from the base.
+   *
+   * @param digest in the last chunk, that of every track and tombstone of the whole shard
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record TransferChunk(int shard, long transferId, byte[] batch, boolean isLast, long digest)
+      implements Message {
+    @Override
+    public MessageType getType() {
+      return MessageType.TRANSFER_CHUNK;
+    }
+
+    static long computeDigest(Collection<TrackState> states) {
+      long digest = 0;
+      for (TrackState state : states) {
+        ByteWriter writer = new ByteWriter();
+        state.writeTo(writer);
+        digest += Hashes.hashText(new String(writer.toByteArray(), StandardCharsets.ISO_8859_1));
+      }
+      return digest;
+    }
+  }
+
+  /**
+   * A batch that the sender's log has gained after {@code previous}, for a candidate.
+   *
+   * @param gateId the first standby if it waits for the acknowledgement too, or {@link
+   *     Placement#NO_POST}
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record TransferBatch(
+      int shard,
+      long transferId,
+      LogPosition previous,
+      byte[] batch,
+      List<Integer> tags,
+      @Signed int gateId)
+      implements Message {
+    @Override
+    public MessageType getType() {
+      return MessageType.TRANSFER_BATCH;
+    }
+  }
+
+  /**
+   * The base did not lead to the sender's log. The other components describe the receiver's
+   * replica. A stream announces watermarks only every few seconds, so its as-of time can be later.
+   */
+  record TransferRejection(
+      int shard,
+      long transferId,
+      long watermark,
+      @Signed long asOfClusterMillis,
+      boolean lacksTombstones)
+      implements Message {
+    @Override
+    public MessageType getType() {
+      return MessageType.TRANSFER_REJECTION;
+    }
+  }
+
+  /**
+   * A candidate has synced a log that ends at {@code position}. From the owner to the first standby
+   * it means that no entry up to there waits for any candidate.
+   */
+  record CopyAcknowledgement(int shard, int epoch, long incarnationNumber, LogPosition position)
+      implements Message {
+    @Override
+    public MessageType getType() {
+      return MessageType.COPY_ACKNOWLEDGEMENT;
+    }
+  }
+}

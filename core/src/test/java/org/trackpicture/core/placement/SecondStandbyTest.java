@@ -1,0 +1,62 @@
+package org.trackpicture.core.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.placement.PlannedCluster.Post;
+import org.trackpicture.core.placement.PlannedCluster.Shard;
+
+class SecondStandbyTest {
+  private static List<Integer> getGroup(Shard shard) {
+    return List.of(shard.ownerId, shard.standbyId, shard.secondStandbyId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void fieldGetsFastSecondStandbysThatThenStay(long seed) {
+    PlannedCluster cluster = PlannedCluster.createField(seed);
+    cluster.standbyCount = 2;
+    cluster.applyPlan();
+    cluster.applyPlan();
+
+    assertThat(cluster.applyPlan()).isZero();
+    for (Shard shard : cluster.shards) {
+      assertThat(getGroup(shard)).doesNotHaveDuplicates().doesNotContain(Plan.NO_POST);
+      assertThat(cluster.posts.get(shard.secondStandbyId).isRadio()).isFalse();
+    }
+  }
+
+  @Test
+  void groupSpansThreeFailureDomains() {
+    PlannedCluster cluster = new PlannedCluster();
+    cluster.standbyCount = 2;
+    for (Post post : cluster.addFastPosts(9, 150)) {
+      post.failureDomain = "vehicle" + post.id / 3;
+      cluster.addHomeShard(post, 100);
+      cluster.addPoolShard(100);
+    }
+    cluster.applyPlan();
+
+    for (Shard shard : cluster.shards) {
+      assertThat(getGroup(shard))
+          .map(postId -> cluster.posts.get(postId).failureDomain)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void radioIsNoSecondStandby() {
+    PlannedCluster cluster = new PlannedCluster();
+    cluster.standbyCount = 2;
+    cluster.addFastPosts(2, 150);
+    Shard pool = cluster.addPoolShard(100);
+    Shard home = cluster.addHomeShard(cluster.addRadio(), 50);
+    cluster.applyPlan();
+
+    assertThat(getGroup(pool)).containsExactlyInAnyOrder(0, 1, Plan.NO_POST);
+    assertThat(getGroup(home)).containsExactlyInAnyOrder(0, 1, 2);
+  }
+}

@@ -1,0 +1,55 @@
+# Replica groups
+
+A pair stopped its shard after any two faults, and named a standby before that held the log. `Succession`, the search through
+earlier pairs and eight kinds of transfer all served that gap. A grant now names an owner and one or two standbys, an update is saved
+once all hold it, and a post is named only once it holds the log. Any member can then continue, and no grant needs a predecessor.
+[Architecture](../docs/architecture.md#takeover) describes the result.
+
+## Decisions
+
+- **All members, not two of three.** One survivor must know every saved update. `model/group.pml -DONE_NOTICE` loses one otherwise.
+- **The gate** adds a member without a pause. The owner marks its later entries, and the first standby gives notice of those only once the
+  candidate has synced them. It was model-checked first. The gate must stay closed after a proposal (`-DOPEN_AFTER_PROPOSAL`).
+- **One member runs the vote.** Three members that all propose defeat each other's ballots. With delegation, and with the voters
+  telling the members what they accept, a loss during a move between geostationary posts stalls for 4.9 s instead of 7.7 s.
+- **A second standby is never a radio,** nor a post that takes compacted streams. Each save would wait for it.
+- **Restarted members** need two disks that ran in the epoch, or the answers of all members, or a clean stop. That is stricter than
+  any two answers, because an empty disk says nothing.
+- **A forced recovery names standbys without the log.** It promises no earlier update, and a survivor repeats it.
+- **New rosters have an odd number of voters,** so that one side of a partition has a quorum. Four stay four: with three, a start needs all.
+- **Grants of formats 1 to 3** become groups of two. Their predecessors become `formerHolders`, which only a start from disks reads.
+
+## Defects found while building it
+
+| Found by | Defect |
+| --- | --- |
+| Simulator | A late entry of the previous epoch was decoded against a log that a transfer had replaced. |
+| Simulator | An impaired owner renewed its grant faster than its only standby could copy the log for a takeover, for ever. |
+| Simulator | A checkpoint in the middle of a batch stored working facts, which reversed a later naming after a restart (`RolesTest`). |
+| Simulator | A relay that split a forwarded retry changed its tag, so a saved report was answered `superseded`. |
+| Scripted tests | On slow disks the gate opened at each late acknowledgement, so moves took minutes. Three older races appeared: a slow disk recovered by chance, a radio left its relay after its own outage of 0.7 s, and early radios all chose one backup. |
+| Scripted tests | A second standby that became the first lacked the entries that it had omitted. Live batches of a copy filled a radio's link. |
+| Review | A sealed standby installed its epoch's start. A restarted candidate deleted its log. A successor lacked the log of a forced recovery. |
+
+## Costs
+
+- An owner sends each update twice. Its uplink carried 85% of 3 Mbit/s in `LogReplicationLoadTest.forwardersCarry...`.
+- A lone member copies before its vote, where a pair did both at once. That adds a round trip: takeovers between geostationary posts
+  took up to 6.5 s with `standby_count = 1` (measured before the vote was delegated), and [radios](bug-radio-majority-stalls.md) or a
+  [radio standby](bug-radio-standby-after-loss.md) miss the bound by more than before.
+- A second standby whose link cannot carry the logs lags by 10.8 s before it gets compacted streams, against under 10 s as a follower.
+
+## Planted bugs
+
+Eleven patches in `lab/planted-bugs` break one rule each, and seeds or `ReplicaGroupTest` find them. Two more were not found in 120 seeds, and are
+not kept: a notice after the next grant, and a lower log that replaces a higher one. Only the model checks those rules.
+
+## Changed tests
+
+| Change | Tests |
+| --- | --- |
+| Deleted with their classes | `LogSearchTest`, `LongLineageTest`, `SnapshotReferenceTest`, `ShardMemberTest`, `SnapshotBackpressureTest`. `RestartedLogsTest`, `GrantTest` and `ShardSenderTest` cover the successors. |
+| Run with `standby_count = 1`, because their script needs the loss of a whole group or names one standby | All or some of `ClusterChangesTest`, `ControlTrafficTest`, `CopiedDisksTest`, `DegradedOwnerTest`, `DuplicateProcessTest`, `FencedResultsTest`, `ForcedRosterTest`, `FullDiskStartTest`, `HazardousExecutionsTest`, `LagLimitTest`, `LostStandbyTailTest`, `OutdatedRosterTest`, `RestartWithoutPartnerTest`, `RestorationTest`, `RetainedDropTest`, `ReturningPostTest`, `SmallClusterTest`, `SoleVoterTest`, `StalledVoterTest`, `StandbyLossTest`, `StoredPictureLagTest`, `WrongClocksTest` |
+| Expect another successor, epoch or transfer | `ClusterChangesTest`, `ControlTrafficTest`, `DegradedLinksTest`, `HazardousExecutionsTest`, `PeerInputTest`, `ConversionTest`, `PlacementTest` (one mirrored stream now doubles the bytes; 60 s to settle, was 40), `RadioPartitionTest` (grants within 4 s, was 3.5), `ReconfigurationTest` (was `SuccessionTest`), `RelayFailureTest`, `SealNoticeTest`, `ShardTransferTest`, `SlowMemberTest`, `StandbyLagTest`, `TakeoverTimeTest` (losses up to 2 s into a drain), `LogReplicationLoadTest` (90% of the uplink with two standbys) |
+| Now expected to fail | `StallLimitTest.radioBecomesTheOnlyStandbyAfterACrash` and `linkFallStallsNoShardOutsideItsHome` (5.06 s), and the stalls of `RadioBrigadeTest.partitionViolatesNoPromise...` |
+| No longer expected to fail | The tests of `crash-without-partner`, `pair-cut-off-together`, `gray-failure-takeover`, `post-lost-during-move` and `unpublished-updates` |
