@@ -332,7 +332,7 @@ export class ConsoleApplication {
     if (scene.selectedId === selectedId) {
       if (scene.selected) this.amendForm.showTrack(scene.selected.track);
       this.manualTrackForm.showScene(scene);
-      this.selection.showScene(scene, timeMillis);
+      this.selection.showScene(scene, session.status.shards, timeMillis);
     }
     const hasTracks = scene.countByAgeClass.some(Boolean) || scene.contacts.count > 0;
     if (this.isFitPending && ["live", "unconfirmed"].includes(scene.health.phase) && hasTracks) {

@@ -168,7 +168,7 @@ export interface ShardEntry {
   epoch: number;
   home: string | null;
   owner: string | null;
-  standby: string | null;
+  standbys: string[];
   track_count: number;
   reason: string | null;
   granted_at: number;

@@ -193,8 +193,8 @@ function getDelayCondition(
       key: "partly_current",
       severity: "warning",
       title: "Partly current",
-      detail: `${post} reaches neither the owner nor the standby of some tracks. Those can be old or missing.`,
-      sinceMillis: findPairLossMillis(status),
+      detail: `${post} reaches neither the owner nor a standby of some tracks. Those can be old or missing.`,
+      sinceMillis: findGroupLossMillis(status),
       action: "show_cluster",
     };
   }
@@ -209,11 +209,11 @@ function findLossMillis(status: PostStatus, groups: (string | null)[][]): number
   return Number.isFinite(lossMillis) ? lossMillis : undefined;
 }
 
-function findPairLossMillis(status: PostStatus): number | undefined {
+function findGroupLossMillis(status: PostStatus): number | undefined {
   const shards = getOwnerlessShards(status).filter((shard) => !shard.standby_alive);
   return findLossMillis(
     status,
-    shards.map(({ owner, standby }) => [owner, standby]),
+    shards.map(({ owner, standbys }) => [owner, ...standbys]),
   );
 }
 
@@ -293,7 +293,7 @@ function getAlarmConditions(status: PostStatus): Condition[] {
   return [...new Set(alarms.map(({ alarm }) => alarm))].map((name) => ({
     key: name,
     severity: CRITICAL_ALARMS.includes(name) ? "critical" : "warning",
-    sinceMillis: name === "pair_unreachable" ? findPairLossMillis(status) : undefined,
+    sinceMillis: name === "pair_unreachable" ? findGroupLossMillis(status) : undefined,
     ...describeAlarms(
       name,
       alarms.filter(({ alarm }) => alarm === name),

@@ -1,4 +1,5 @@
 import type { PostClient } from "../api/post-client";
+import type { ShardEntry } from "../api/types";
 import type { MapView } from "../map/map-view";
 import type { Scene } from "../picture/messages";
 import { isFilterActive, NO_FILTER } from "../picture/track-filter";
@@ -81,7 +82,7 @@ export class Selection {
   }
 
   /** Requires a scene that was built for the current selection. */
-  showScene(scene: Scene, timeMillis: number): void {
+  showScene(scene: Scene, shards: ShardEntry[], timeMillis: number): void {
     const { selectedId, selected } = scene;
     this.shownId = selected?.track.id ?? null;
     this.filteredId = scene.absence?.cause === "filtered" ? selectedId : null;
@@ -97,7 +98,8 @@ export class Selection {
     getElement("detail-filter-reset", HTMLElement).hidden = !canBeFiltered;
     if (absence) showAbsence(selectedId ?? "", describeAbsence(absence, canBeFiltered));
     if (!selected) return;
-    showDetails(selected.track, timeMillis);
+    const shard = shards.find((entry) => entry.shard === selected.track.shard);
+    showDetails(selected.track, shard?.standbys ?? [], timeMillis);
     const { position } = selected.track;
     if (isFollowing) this.map.centrePosition(position);
     else if (this.isRevealPending || (!this.hasPanned && this.map.isInViewport(position)))

@@ -13,6 +13,7 @@ test("a track moves on the map and in the detail panel", async () => {
   assert.doesNotMatch(view.page.url(), /token/);
   await view.waitForText("#detail-mgrs", /^34U CF \d{5} \d{5}$/);
   await view.waitForText("#detail-owner", /^kestrel$/);
+  await view.waitForText("#detail-standbys", /osprey|merlin/);
   await view.waitForText("#detail-age-class", /^fresh$/);
   const firstLatitude = parseFloat(await view.getText("#detail-position"));
   await view.waitForNewVersions(3);

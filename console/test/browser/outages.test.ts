@@ -30,7 +30,7 @@ test("moves across a partition keep the track of a cut-off pair, and revive no d
       await cluster.waitUntilHealthy();
       const { shards } = await cluster.getClient("kestrel").getStatus();
       const shard = shards.find(({ home }) => home === "kestrel");
-      const names = [shard?.owner ?? "", shard?.standby ?? ""];
+      const names = [shard?.owner ?? "", ...(shard?.standbys ?? [])];
       await fixture.cluster.cutOffPosts(...names);
       const statuses = await cluster.submitReports(
         names[0],

@@ -6,7 +6,7 @@ export const SHARD: ShardEntry = {
   epoch: 1,
   home: null,
   owner: "kestrel",
-  standby: "osprey",
+  standbys: ["osprey"],
   track_count: 1000,
   reason: "bootstrap",
   granted_at: 0,
