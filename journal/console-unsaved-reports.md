@@ -44,6 +44,20 @@ the list is restricted or loading, and the list says why.
 A sphere is up to 0.5% off, which is 100 m at 20 km. Two Maven artifacts of GeographicLib's JavaScript did not resolve, so
 the console has Vincenty's method. It gives no result for nearly antipodal points.
 
+## Cost
+
+Processor time of `buildScene` in Node.js for 60,000 tracks, in milliseconds, as the mean of 100 scenes. The three runs
+alternated, at a load average of about 50. The console builds ten scenes a second. No browser was timed.
+
+| View | 0.3.0 | Now |
+| --- | --- | --- |
+| All tracks | 6.0, 5.0, 4.9 | 5.7, 8.5, 5.4 |
+| Zoomed in, with labels | 6.1, 6.2, 7.9 | 7.8, 12.2, 7.6 |
+| The first scene that is sorted by name | 59, 58, 77 | 219, 328, 217 |
+| 10,000 unsaved tracks, each reported once a second | | 36, 32, 28 |
+
+The first sort computes each track's search and sort keys, which are then kept.
+
 ## Tests whose expected result changed
 
 | Test | Change and reason |
