@@ -1,0 +1,25 @@
+# One reporting source per track
+
+## Problem
+
+Two radars with opposite biases report one id in turn. Each later observation moved the track, so it stepped backwards at every second
+report.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Average or filter the sources | Not built. A version would no longer be one sensor's observation, and the filter's state would have to be replicated. |
+| Keep one source while it reports | Chosen. |
+
+Another source takes over if its error or its interval is half as large, or if the reporting source is 1.5 intervals late. Its position must
+not lie behind the track. The owner learns the intervals in memory, only for tracks with a second source, so a takeover costs a few reports of
+learning and no bits. The other sources' claims still count.
+
+`SeveralSensorsTest` has seeded sets of biased sensors: 14 of 43,695 steps go backwards (0.03%). The mean distance of the shown position from
+the present true one is 266 m, against 335 m with one of the sensors alone.
+
+## Cost
+
+The position is one more result that depends on the order of arrival. With two sources, half of the reports make no version but a
+[fact record](track-facts.md#replication). A feed's retry after an outage submits the latest position of any source.
