@@ -16,7 +16,7 @@ Another source takes over if its error or its interval is half as large, or if t
 not lie behind the track. The owner learns the intervals in memory, only for tracks with a second source, so a takeover costs a few reports of
 learning and no bits. The other sources' claims still count.
 
-`SeveralSensorsTest` has seeded sets of biased sensors: 14 of 43,695 steps go backwards (0.03%). The mean distance of the shown position from
+`SeveralSensorsTest` has seeded sets of biased sensors: 14 of 43,695 steps go backwards by more than four standard deviations of the noise (0.03%). The mean distance of the shown position from
 the present true one is 266 m, against 335 m with one of the sensors alone.
 
 ## Cost

@@ -12,7 +12,7 @@ A track stores who stated what and when (`core.facts.TrackFacts`). `joinFacts` i
 `TrackView.computeView` is a pure function of the facts. The owner, the merge after a forced recovery, a feed's retries and the local layer
 all use these two. Facts are keyed by cluster of origin and original id (`Scope`); only the own scope has a producer yet.
 `RequestOrder`, `RequestTimes`, `DescriptionMerge`, `ClockCorrections`, `DeviceTimes`, the merges and the witnesses are deleted.
-The switch added 5,859 lines to `core` and removed 5,427, so `core` did not shrink. About 1,100 of the new lines read the old formats and
+The switch added 5,859 lines to `core` and removed 5,427, so `core` did not shrink. About 950 of the new lines read the old formats and
 code the new ones.
 
 ## What depends on the order of arrival

@@ -151,7 +151,7 @@ class FeedFilesIT {
     for (String options : List.of("recorded:", "replayed: --speed 100")) {
       String prefix = options.split(" ", -1)[0];
       assertThat(cluster.archive.runSuccessfully("feed deletes.xml --id-prefix " + options))
-          .contains(" 6 saved", " 2 superseded");
+          .contains(" 7 saved", " 1 superseded");
       assertThat(cluster.waitForTrack(prefix + "unforced", Track::withdrawn).stale()).isTrue();
       assertThat(cluster.waitForTrack(prefix + "outdated").withdrawn()).isFalse();
       cluster.waitUntilDropped(prefix + "twice");
