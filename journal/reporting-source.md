@@ -23,3 +23,6 @@ the present true one is 266 m, against 335 m with one of the sensors alone.
 
 The position is one more result that depends on the order of arrival. With two sources, half of the reports make no version but a
 [fact record](track-facts.md#replication). A feed's retry after an outage submits the latest position of any source.
+
+On real posts, with two radars 200 m apart and an object at 20 m/s, a track froze for 10.5 s when the leading radar stopped. Without a stated
+course, "behind" is undefined, and the track stepped back by 200 m at a handover and at a takeover.

@@ -145,7 +145,7 @@ class FeedFilesIT {
             + formatDelete("outdated", eventMillis - 60_000, "<__forcedelete/>")
             + formatCotEvent("twice", "a-f-G", eventMillis, 55.5)
             + formatDelete("twice", eventMillis + 1_000, "<__forcedelete/>")
-            + formatCotEvent("twice", "a-f-G", eventMillis + 1_000, 55.5)
+            + formatCotEvent("twice", "a-f-G", eventMillis + 1_500, 55.5)
             + formatDelete("twice", eventMillis + 2_000, "<__forcedelete/>"));
 
     for (String options : List.of("recorded:", "replayed: --speed 100")) {

@@ -22,7 +22,8 @@ class MemberStateTest {
     long floorMillis = state.getFloors().collectedMillis();
     assertThat(floorMillis).isBetween(1L, count / 4L);
     for (int index = 1; index <= count; index++) {
-      assertThat(state.getCollectedIds().findTimeMillis("id" + index)).isEqualTo(index <= floorMillis ? 0 : index);
+      assertThat(state.getCollectedIds().findTimeMillis("id" + index))
+          .isEqualTo(index <= floorMillis ? 0 : index);
     }
   }
 

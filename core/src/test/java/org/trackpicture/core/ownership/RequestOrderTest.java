@@ -256,15 +256,25 @@ class RequestOrderTest extends SequencedTrack {
   @Test
   void dropOfAManualIdCoversAnEntryThatArrivesAfterIt() {
     Request.Report report = createEntry(1).report();
-    Request.ManualEntry entry = new Request.ManualEntry(1, createOrigin(1), 0,
-        new Request.Report("manual/a", report.observation(), report.source(), report.description(), report.quality()));
+    Request.ManualEntry entry =
+        new Request.ManualEntry(
+            1,
+            createOrigin(1),
+            0,
+            new Request.Report(
+                "manual/a",
+                report.observation(),
+                report.source(),
+                report.description(),
+                report.quality()));
     assertSaved(new Request.Drop("manual/a", 2, createOrigin(2)));
     assertSuperseded(entry);
   }
 
   @Test
   void declaredNewTrackInheritsNoClaimAlertOrAmendment() {
-    assertSaved(createReport(1, HOSTILE, "FIRST"), createAmendment(2, "AMENDED"), createAlert(3, SENSOR));
+    assertSaved(
+        createReport(1, HOSTILE, "FIRST"), createAmendment(2, "AMENDED"), createAlert(3, SENSOR));
     assertSaved(createReport(20, SENSOR, Description.NONE, Quality.NONE.withNewTrack()));
     assertThat(getAttributes().affiliation()).isEqualTo(Affiliation.UNKNOWN);
     assertThat(getAttributes().label()).isEmpty();

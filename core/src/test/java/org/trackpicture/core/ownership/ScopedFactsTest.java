@@ -1,17 +1,18 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.track.Affiliation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.trackpicture.core.facts.Amendments;
 import org.trackpicture.core.facts.Drop;
-import java.util.List;
-import org.trackpicture.core.track.Request;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.SourceFacts;
-import org.junit.jupiter.api.Test;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.facts.TrackView;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Request;
 
 /** Facts that were stated in another cluster, or for another id. */
 class ScopedFactsTest extends SequencedTrack {
@@ -34,7 +35,9 @@ class ScopedFactsTest extends SequencedTrack {
   void onlyALocalOperatorsDropEndsAFederatesReports() {
     TrackFacts facts = createFederatedFacts(createReport(1));
 
-    assertThat(computeView(facts.joinFacts(createFacts(createWithdrawal(2, SENSOR, true)))).isLive()).isTrue();
+    assertThat(
+            computeView(facts.joinFacts(createFacts(createWithdrawal(2, SENSOR, true)))).isLive())
+        .isTrue();
     assertThat(computeView(facts.joinFacts(createFacts(createDrop(2)))).isLive()).isFalse();
   }
 
@@ -60,9 +63,15 @@ class ScopedFactsTest extends SequencedTrack {
     TrackFacts facts = createFacts(request);
     return new TrackFacts(
         facts.position(),
-        facts.sources().stream().map(own -> new SourceFacts(FEDERATE, own.source(), own.lastReportAtMillis(), own.claims())).toList(),
+        facts.sources().stream()
+            .map(
+                own ->
+                    new SourceFacts(FEDERATE, own.source(), own.lastReportAtMillis(), own.claims()))
+            .toList(),
         facts.amendments().stream().map(own -> new Amendments(FEDERATE, own.decisions())).toList(),
-        facts.drops().stream().map(own -> new Drop(FEDERATE, own.isByOperator(), own.droppedAtMillis(), own.origin())).toList(),
+        facts.drops().stream()
+            .map(own -> new Drop(FEDERATE, own.isByOperator(), own.droppedAtMillis(), own.origin()))
+            .toList(),
         List.of());
   }
 }
