@@ -26,7 +26,7 @@ import org.trackpicture.core.wire.RecordCodec;
 final class Voter {
   private record AcceptRequest(VoteState voteState, int rosterVersion) {}
 
-  /** The ids are those of {@link RecordLog#getStorageId} and {@link RecordLog#getHistoryId}. */
+  /** The ids are those of {@link RecordLog#getStorageId} and {@link RecordLog#getLogId}. */
   private record StoredIdentity(DiskIdentity identity, long storageId, long logId) {}
 
   private final Counters counters;
@@ -57,7 +57,7 @@ final class Voter {
     this.localPost = localPost;
     this.learner = learner;
     this.acceptanceListener = acceptanceListener;
-    isRolledBack = recordLog.getHistoryId() < 0;
+    isRolledBack = recordLog.getLogId() < 0;
 
     messenger.registerHandler(MessageType.PROPOSALS, Proposals.class, this::onProposals);
     messenger.registerHandler(MessageType.STATE_QUERY, StateQuery.class, this::onStateQuery);
@@ -97,7 +97,7 @@ final class Voter {
 
   byte[] encodeDiskIdentity() {
     // A checkpoint before the merge must keep the disk rolled back.
-    long logId = isRolledBack ? 0 : recordLog.getHistoryId();
+    long logId = isRolledBack ? 0 : recordLog.getLogId();
     return RecordLog.encodeRecord(
         RecordType.DISK_IDENTITY,
         new StoredIdentity(diskIdentity, recordLog.getStorageId(), logId));
@@ -120,7 +120,7 @@ final class Voter {
    * A copy can be of any age, so like an empty disk it is no evidence of what earlier runs stored.
    */
   private void applyStoredIdentity(StoredIdentity stored) {
-    isRolledBack = recordLog.getHistoryId() < 0 && stored.logId() != recordLog.getHistoryId();
+    isRolledBack = recordLog.getLogId() < 0 && stored.logId() != recordLog.getLogId();
     diskIdentity =
         stored.storageId() != recordLog.getStorageId() || isRolledBack
             ? new DiskIdentity(

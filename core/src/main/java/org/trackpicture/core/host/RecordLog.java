@@ -94,9 +94,9 @@ public final class RecordLog {
     return storage.getStorageId();
   }
 
-  /** See {@link Storage#getHistoryId}. */
-  public long getHistoryId() {
-    return storage.getHistoryId();
+  /** See {@link Storage#getLogId}. */
+  public long getLogId() {
+    return storage.getLogId();
   }
 
   /** See {@link Storage#recordGeneration}. */

@@ -49,7 +49,7 @@ public interface Storage {
    * Returns a number that a copy of the records keeps, and that changes to a negative one when the
    * host finds that records are missing which it had synced.
    */
-  default long getHistoryId() {
+  default long getLogId() {
     return 0;
   }
 

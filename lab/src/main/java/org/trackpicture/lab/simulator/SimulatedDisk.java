@@ -25,7 +25,7 @@ final class SimulatedDisk {
   private boolean isFull;
   private List<byte[]> voterSnapshot = List.of();
   private long storageId;
-  private long historyId;
+  private long logId;
   private int maxGeneration;
 
   private boolean isCheckpointRequested;
@@ -71,7 +71,7 @@ final class SimulatedDisk {
 
   /** Restores a copy of the data directory. The position outside it reveals an old copy. */
   void restoreFileCopy(List<byte[]> restoredRecords) {
-    historyId -= restoredRecords.equals(records) ? 0 : 1;
+    logId -= restoredRecords.equals(records) ? 0 : 1;
     restoreBundleCopy(restoredRecords);
   }
 
@@ -84,7 +84,7 @@ final class SimulatedDisk {
   /** Replaces a closed disk with that of a new machine. */
   void clearAllFiles() {
     restoreBundleCopy(List.of());
-    historyId = 0;
+    logId = 0;
     maxGeneration = 0;
   }
 
@@ -185,8 +185,8 @@ final class SimulatedDisk {
     }
 
     @Override
-    public long getHistoryId() {
-      return historyId;
+    public long getLogId() {
+      return logId;
     }
 
     @Override

@@ -139,10 +139,10 @@ public final class FileStorage implements Storage, Closeable {
             recovery,
             queue,
             quarantined,
-            Hashes.combineHashes(inodeNumber, rollbackDetector.getHistoryId()),
+            Hashes.combineHashes(inodeNumber, rollbackDetector.getLogId()),
             new WriteMarker(directory, positionCopyFile),
             rollbackDetector,
-            new VoterFiles(directory.getStateDirectory(), rollbackDetector.getHistoryId(), syncer));
+            new VoterFiles(directory.getStateDirectory(), rollbackDetector.getLogId(), syncer));
     storage.logThread.setDaemon(true);
     storage.logThread.start();
     TaskErrors.schedulePeriodicTask(
@@ -179,8 +179,8 @@ public final class FileStorage implements Storage, Closeable {
   }
 
   @Override
-  public long getHistoryId() {
-    return rollbackDetector.getHistoryId();
+  public long getLogId() {
+    return rollbackDetector.getLogId();
   }
 
   @Override
@@ -275,7 +275,7 @@ public final class FileStorage implements Storage, Closeable {
     failureCount.incrementAndGet();
   }
 
-  /** No frame may follow the recovered log before that and its history id are durable. */
+  /** No frame may follow the recovered log before that and its log id are durable. */
   private void syncRecoveredLog() throws IOException {
     directory.finishMigration();
     for (FrameFormat.FrameLocation frame : recoveredLastFrames) {

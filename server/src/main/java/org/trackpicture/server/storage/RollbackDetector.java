@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.Hashes;
 
 /**
- * Detects that a recovered log lacks synced frames, and then starts a new history.
+ * Detects that a recovered log lacks synced frames, and then gives the log a new id.
  *
  * <p>The position in the state directory is durable before a frame counts as synced, so it tells a
  * damaged end of the log from a torn write. Its copy outside the data directory is about a second
@@ -25,8 +25,8 @@ final class RollbackDetector implements Closeable {
   private static final String POSITION_FILE_NAME = "synced-position";
   private static final int COPY_INTERVAL_MILLIS = 1_000;
 
-  /** The copy lists earlier histories after the latest, because a backup can be of any of them. */
-  private static final int MAX_HISTORY_COUNT = 64;
+  /** The copy lists earlier log ids after the latest, because a backup can be of any of them. */
+  private static final int MAX_LOG_ID_COUNT = 64;
 
   private final Path stateDirectory;
   private final Path positionFile;
@@ -34,7 +34,7 @@ final class RollbackDetector implements Closeable {
   private final List<SyncedPosition> copiedPositions;
   private final boolean isRolledBack;
 
-  private final long historyId;
+  private final long logId;
   private final PolledFile copy;
   private final AtomicInteger maxGeneration = new AtomicInteger(-1);
   private volatile @Nullable SyncedPosition storedPosition;
@@ -55,7 +55,7 @@ final class RollbackDetector implements Closeable {
         Stream.concat(ownPositions.stream(), copiedPositions.stream());
     positions.forEach(position -> recordGeneration(position.maxGeneration()));
 
-    historyId = isRolledBack ? new SecureRandom().nextLong(Long.MIN_VALUE, 0) : storedId;
+    logId = isRolledBack ? new SecureRandom().nextLong(Long.MIN_VALUE, 0) : storedId;
     copy = new PolledFile(copyFile, COPY_INTERVAL_MILLIS, this::encodeCopy);
   }
 
@@ -84,16 +84,16 @@ final class RollbackDetector implements Closeable {
     return Stream.concat(ownPositions.stream(), copiedPositions.stream())
             .anyMatch(
                 position ->
-                    position.historyId() == storedId && position.isAfterEndOf(recovery.logFile()))
-        || copiedPositions.stream().skip(1).anyMatch(earlier -> earlier.historyId() == storedId);
+                    position.logId() == storedId && position.isAfterEndOf(recovery.logFile()))
+        || copiedPositions.stream().skip(1).anyMatch(earlier -> earlier.logId() == storedId);
   }
 
   private static long getStoredId(List<SyncedPosition> ownPositions, StateFiles.Recovery recovery) {
-    return ownPositions.isEmpty() ? deriveHistoryId(recovery) : ownPositions.get(0).historyId();
+    return ownPositions.isEmpty() ? deriveLogId(recovery) : ownPositions.get(0).logId();
   }
 
   /** Data formats 1 and 2 store no id. Equal copies of their logs get the same one. */
-  private static long deriveHistoryId(StateFiles.Recovery recovery) {
+  private static long deriveLogId(StateFiles.Recovery recovery) {
     long hash =
         recovery.records().isEmpty()
             ? new SecureRandom().nextLong()
@@ -115,15 +115,15 @@ final class RollbackDetector implements Closeable {
     return isRolledBack;
   }
 
-  long getHistoryId() {
-    return historyId;
+  long getLogId() {
+    return logId;
   }
 
   /** Records durably that all of {@code logFile} is synced. Only the log thread calls it. */
   void storePosition(FrameWriter logFile) throws IOException {
     SyncedPosition position =
         new SyncedPosition(
-            historyId, logFile.getFileNumber(), logFile.getLength(), maxGeneration.get());
+            logId, logFile.getFileNumber(), logFile.getLength(), maxGeneration.get());
     FileChannel channel = positionChannel;
     if (channel == null) {
       channel = FileChannel.open(positionFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -144,8 +144,8 @@ final class RollbackDetector implements Closeable {
     List<byte[]> records =
         Stream.concat(
                 Stream.of(position),
-                copiedPositions.stream().filter(copied -> copied.historyId() != historyId))
-            .limit(MAX_HISTORY_COUNT)
+                copiedPositions.stream().filter(copied -> copied.logId() != logId))
+            .limit(MAX_LOG_ID_COUNT)
             .map(SyncedPosition::encodeRecord)
             .toList();
     return FrameFormat.encodeFrame(0, 0, records).array();

@@ -11,12 +11,12 @@ import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
- * The end of the synced frames of the log whose history has {@code historyId}.
+ * The end of the synced frames of the log {@code logId}.
  *
- * @param maxGeneration the highest generation that the post has learned in any history, or -1
- *     before its first grant
+ * @param maxGeneration the highest generation that the post has learned in any log, or -1 before
+ *     its first grant
  */
-record SyncedPosition(long historyId, long fileNumber, long offset, int maxGeneration) {
+record SyncedPosition(long logId, long fileNumber, long offset, int maxGeneration) {
   private static final Logger LOGGER = LoggerFactory.getLogger(SyncedPosition.class);
 
   /** Returns the positions in {@code file}, or none if it is missing or damaged. */
@@ -46,7 +46,7 @@ record SyncedPosition(long historyId, long fileNumber, long offset, int maxGener
 
   byte[] encodeRecord() {
     return new ByteWriter()
-        .writeSigned(historyId)
+        .writeSigned(logId)
         .writeUnsigned(fileNumber)
         .writeUnsigned(offset)
         .writeSigned(maxGeneration)

@@ -158,7 +158,7 @@ class FileStorageTest {
   void corruptionOfTheLastSyncedFrameIsDetected(String damage) throws IOException {
     appendSynced("first");
     appendSynced("second");
-    long historyId = storage.getHistoryId();
+    long logId = storage.getLogId();
     long storageId = storage.getStorageId();
     storage.close();
     Files.delete(configDirectory.resolve("post.position"));
@@ -175,7 +175,7 @@ class FileStorageTest {
     assertThat(openStorage()).containsExactly("first");
 
     assertThat(storage.getCounters()).containsEntry("storage_rollbacks", 1L);
-    assertThat(storage.getHistoryId()).isNotEqualTo(historyId);
+    assertThat(storage.getLogId()).isNotEqualTo(logId);
     assertThat(storage.getStorageId()).isNotEqualTo(storageId);
     assertThat(storage.hadWriteFailure()).isTrue();
   }
@@ -203,24 +203,24 @@ class FileStorageTest {
   void onlyABackupThatPrecedesLaterWritesStartsANewHistory(@TempDir Path backup)
       throws IOException {
     appendSynced("a");
-    long originalId = storage.getHistoryId();
+    long originalId = storage.getLogId();
     storage.close();
     copyFiles(directory.getStateDirectory(), backup);
     copyFiles(backup, directory.getStateDirectory());
     openStorage();
-    assertThat(storage.getHistoryId()).isEqualTo(originalId);
+    assertThat(storage.getLogId()).isEqualTo(originalId);
 
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
-      long historyId = storage.getHistoryId();
+      long logId = storage.getLogId();
       appendSynced("b");
       reopenStorage();
-      assertThat(storage.getHistoryId()).isEqualTo(historyId);
+      assertThat(storage.getLogId()).isEqualTo(logId);
       storage.close();
 
       copyFiles(backup, directory.getStateDirectory());
 
       assertThat(openStorage()).containsExactly("a");
-      assertThat(storage.getHistoryId()).isNotIn(originalId, historyId);
+      assertThat(storage.getLogId()).isNotIn(originalId, logId);
     }
   }
 
@@ -284,7 +284,7 @@ class FileStorageTest {
 
     assertThat(openStorage()).containsExactly("a");
 
-    assertThat(storage.getHistoryId()).isNegative();
+    assertThat(storage.getLogId()).isNegative();
     assertThat(storage.getMaxGeneration()).isEqualTo(9);
   }
 
@@ -323,17 +323,17 @@ class FileStorageTest {
   @Test
   void damagedPositionFilesLoseNoRecord() throws IOException {
     appendSynced("a");
-    long historyId = storage.getHistoryId();
+    long logId = storage.getLogId();
     storage.close();
 
     Files.writeString(configDirectory.resolve("post.position"), "damaged");
     assertThat(openStorage()).containsExactly("a");
-    assertThat(storage.getHistoryId()).isEqualTo(historyId);
+    assertThat(storage.getLogId()).isEqualTo(logId);
 
     storage.close();
     Files.writeString(path.resolve("state/synced-position"), "damaged");
     assertThat(openStorage()).containsExactly("a");
-    assertThat(storage.getHistoryId()).isNotEqualTo(historyId);
+    assertThat(storage.getLogId()).isNotEqualTo(logId);
   }
 
   /** Only a write, which sets the modification time, makes a clean page dirty again. */
