@@ -4,6 +4,86 @@ A model-written client and checker, made by models that wrote none of the produc
 Python (standard library) and one small C library, kept outside the repository, and uses only the HTTP API, the TAK port and
 the commands. The promises came from the mission, the interface and `docs/`.
 
+## Version 0.4.0
+
+A model that wrote none of the product tested each large change on real processes, on six cores of a machine with a load average of 30
+to 70. Its scripts are kept outside the repository. Times below therefore include waits for a processor.
+
+### Promises
+
+| Promise | Check |
+| --- | --- |
+| A saved update survives any two losses, and has one value everywhere. Versions rise, without unmarked gaps. | Record |
+| An epoch has one owner, a deposed owner saves nothing, and a refused request is never applied. | Record |
+| A result comes within 5 s, a shard resumes within 5 s, an update is shown within 2 s, and a post converges within 60 s. | Record |
+| Lag, age and a cut-off state are stated truly. | Record |
+| A repeated decision changes nothing, and the later decision wins. | Record; a client with a fast clock |
+| No order of arrival, takeover or restart changes a track's values or alerts. | 260 random histories of three sources, each sent in five orders |
+| No emergency is lost. | Those histories; an alert at a jammed post; distress signals |
+| An invalid optional value costs no position. Markings reach every client, and an addressed event reaches none. | 28 bad values in live feeds |
+| Empty or old disks start no second history, and a restore keeps the newest state and every revocation. | The runbooks for a wiped majority, old backups, `force-roster`, and a restore under load |
+| The data of each release opens whole. | Upgrades under load, with a post off and kills during the conversion; 12 kinds of track state, compared and then changed |
+| The outbox loses no entry, and a cancelled one is never saved. | 1,000 entries, with kills before and during their submission |
+| A cut-off post shows unsaved positions and alerts apart from the picture. | Two posts cut off together, seen through the API, the stream and TAK |
+| A jammed post moves to its backup, and no other post moves. | One and all satellites jammed under load |
+
+The *record* holds what all clients sent and received, on seven or nine posts with emulated links. It found no lost, reordered or
+twice-valued update.
+
+| Build | Faults | Reports | Decisions | Missed |
+| --- | --- | --- | --- | --- |
+| `0a96f1ec`, new clock | Isolation, one-way cuts, restart, wipe | 59,212 | 2,736 | Nothing |
+| `aaf04a6f`, track facts | Restart, isolation, wipe, pause, two restarts, partition, old disk, power loss | 139,950 | 7,350 | Finding 8 |
+| `635360ef`, groups | Two members killed and wiped (three times), isolated, paused or restarted; a whole group restarted | 124,029 | 6,579 | Radios showed 0.1% of updates late, by up to 2.4 s; one said `cut_off` for a moment |
+
+With groups, every shard saved again within 4.6 s of the later of two losses.
+
+### Findings
+
+| | Finding | How it was found | State |
+| --- | --- | --- | --- |
+| 1 | A move replaced an outbox entry, and lost its identity and alert. | Reading | Fixed |
+| 2 | A failover took 5.5 s in place of 3 s, and alerts were refused as `overloaded` meanwhile. | Jams | Fewer refusals; the time is a [known issue](bug-slow-bearer-failover.md) |
+| 3 | An operator's drop ended an emergency that only a jammed post had seen. | Reading against the design | Fixed |
+| 4 | A tombstone forgets the positions that reach it, so an earlier alert revives the track at its own position. | Random histories, 1 in 932 | Open; the age is stated truly |
+| 5 | After an upgrade from 0.3.0, a sensor's new label conflicted with its old one. | Upgrade | Fixed |
+| 6 | The upgrade forgot the idempotency keys of 0.2.0. | Upgrade | Fixed |
+| 7 | A drop that arrived after a later amendment was discarded, so older claims stayed. | Random histories, 5 in 948 | Fixed |
+| 8 | A stated decision time that a post had lowered made the repetition later, so it reversed another operator's decision. | Record: six repetitions differed by a millisecond or so | Fixed |
+| 9 | After a restart, a feed does not end a squawk's alert before its 10 minutes. | Feeds | Documented |
+
+Three results follow the design and are worth knowing. Another source's stale mark ends an alert that it never saw. When the leading one of
+two radars stops, its tracks wait until the other passes them: 10.5 s for 200 m at 20 m/s. Without a stated course, they step back instead.
+
+### What was adapted
+
+| Change | Reason |
+| --- | --- |
+| The checker ignores `shard` in a stream, and the position of a result with `position_applied` false. | It predates both. |
+| It infers the tombstone of a saved decision about a dropped track, and of a drop in doubt during a power loss. | No stream sends those versions. |
+| A repetition with a stated time may name the current version or be `superseded`. Its `decided_at` must stay. | Such keys are no longer stored. |
+| The `lagging` alarm may follow `lag_ms` by 0.3 s. | The first record, before the large changes, had it up to 55 ms late. |
+| The recorder kills two members of a group, and takes `resumed_from_disks` as healthy. | New faults and a new alarm |
+| The reproduction scripts run `admin bootstrap`, and one states `valid_s`. | Empty disks start nothing; a vessel outlasts a short expiry. |
+
+Of the reproduction scripts that ran, five still report their bug because they expect an earlier rule: `ambiguous_order` at a paused post, an
+`unconfirmed` track after `force-recover`, 503 after a crash, a conflict between a sender's connections, and the undo of `force-roster`
+without its option.
+
+### Review of changed tests
+
+Every deleted or changed assertion up to `7f4486fc` was read. Most follow a rule that the design changed.
+
+| Objection | Outcome |
+| --- | --- |
+| The property test lost its histories with requests 0.1 s and 1 ms apart. | Restored |
+| `TimeUnitOrderTest` changed an input to keep its result, and `ClusterChangesTest` accepted any refusal. | Corrected |
+| Two console tests had no successor. | One had been renamed, and one waited for the tombstone of an unknown id. |
+| With groups, `RadioPartitionTest` allows 4 s for 3.5, `PlacementTest` 60 s for 40, and `LagLimitTest` 15 s for 10. | Costs of the second standby, which the design does not state |
+| Two passing tests of the 5 s became expected failures, and 22 classes run only with pairs. | See [replica groups](replica-groups.md). |
+
+Not checked: brigade scale, a power loss that drops unsynced writes, WebSocket clients in the record, and federation and merges, which do not exist.
+
 ## Version 0.2.0
 
 The shard logs, placement, the radio stream, the codec and the ingress were rewritten, so a model that wrote none of them wrote a
