@@ -86,14 +86,6 @@ public final class AccuracyHysteresis {
             heldSteps.getCourseStep() <= steps.getCourseStep()));
   }
 
-  /** Returns whether {@link #selectAccuracy} can return {@code shown} for {@code stated}. */
-  public static boolean canShowAs(Accuracy stated, Accuracy shown) {
-    return isNear(stated.horizontalMetres(), shown.horizontalMetres())
-        && isNear(stated.altitudeMetres(), shown.altitudeMetres())
-        && isNear(stated.speedMetresPerSecond(), shown.speedMetresPerSecond())
-        && isNear(stated.courseDegrees(), shown.courseDegrees());
-  }
-
   public void removeTrack(String trackId) {
     historiesByTrack.remove(trackId);
   }

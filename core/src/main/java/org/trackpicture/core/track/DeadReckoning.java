@@ -98,11 +98,6 @@ public final class DeadReckoning {
     return unitVelocity / 0x1p32;
   }
 
-  /** Returns the whole position units that the mean velocity covers in {@code interval}. */
-  public long getDistance(int axis, int interval) {
-    return (getVelocity(axis) * interval + (1 << 15)) >> 16;
-  }
-
   private long projectDisplacement(int speed, int course, int stepOffset) {
     return (speed * unitVelocity * SINES[course * stepsPerCourseUnit + stepOffset]) >> 30;
   }

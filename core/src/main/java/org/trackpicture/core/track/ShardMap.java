@@ -53,10 +53,6 @@ public final class ShardMap {
     return getShard(trackId) < poolShardCount ? poolShardCount : shardsPerHome;
   }
 
-  public boolean hasHomeShards(String postName) {
-    return homeIndexByName.containsKey(postName);
-  }
-
   public boolean isHomeShard(int shard, String postName) {
     return postName.equals(getHomeName(shard));
   }
