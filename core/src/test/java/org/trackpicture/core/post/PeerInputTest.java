@@ -81,6 +81,19 @@ class PeerInputTest {
   }
 
   @Test
+  void messageTypeOfALaterBuildIsSkipped() {
+    ByteWriter writer = new ByteWriter();
+    for (int messageIndex = 0; messageIndex < 2; messageIndex++) {
+      writer.writeByte(MessageType.values().length).writeBytes(new byte[] {8, 1});
+    }
+    peerLinks.sendMessage(POST_ID, Channel.CONTROL, writer.toByteArray());
+    runForMillis(1_000);
+    assertThat(post.getStatus().counters())
+        .containsEntry("unknown_messages", 2L)
+        .doesNotContainKey("malformed_messages");
+  }
+
+  @Test
   void queuedPictureMessageOfRetiredPeerIsNotDecoded() {
     peerLinks.sendMessage(POST_ID, Channel.PICTURE, new byte[] {UNKNOWN_MESSAGE_TYPE});
     runForMillis(1_000);
