@@ -24,7 +24,7 @@ passed on, and `set-address` refuses the host of a backup bearer.
 
 ## The failover's time
 
-Simulator, 60,000 tracks, 20,000 reports a second, a geostationary post with a 256 kbit/s radio, a tenth of the tracks watched.
+Simulator, shards with pairs, 60,000 tracks, 20,000 reports a second, a geostationary post with a 256 kbit/s radio, a tenth of the tracks watched.
 The traffic moves 0.5 s after the jam, the relay is chosen at about 1 s, and the partners take over at 1.5 s.
 
 | Change | Watched lag is below 2 s after |
@@ -37,6 +37,8 @@ The traffic moves 0.5 s after the jam, the relay is chosen at about 1 s, and the
   watermarks. It sends one digest per shard, and the relay computes those states from its `StateHistory`. A mismatch falls back to fingerprints.
 - **Home shards.** The sessions that were kept for them delivered old log entries for 3 s. Each new track among those restarted its shard's
   subscription, with fingerprints.
+- **Their cost.** At 2,400 reports a second on real posts, ending them gained nothing for the picture, and delayed the first save from 2.6 to 4.1 s
+  (single runs on a busy machine). Keeping them under a light load would be better, and is not built.
 - **Refusals.** Without those sessions the post has no quorum for half a second, and refused 36 of 320 reports. The ingress now holds them for up
   to 1.5 s after a failover (`BearerTest.reportsAtAPostAreSavedThroughoutItsFailover`).
 - **Relay and mirrors.** The relay's ranking was up to 0.5 s older than the failover, and empty. Other radios' relays sent the post their mirrors

@@ -3,7 +3,8 @@
 Found by the scenario `bearer-loss`. Open. The design is in [bearers.md](bearers.md).
 
 **How it shows.** In the simulator at a fifth of the field load, with pairs, the eight jammed posts saved again and were current after 1.7 to 5.6 s,
-three of them within 3 s. One run on real posts of a busy machine took 5.4 s. When every satellite link fails, the picture stops for about 12 s.
+three of them within 3 s. Seven real posts on a busy machine took about 5.5 s in two runs, and in the second 4% of the
+jammed post's reports of the first 8 s ended `unknown`. No saved update was lost. When every satellite link fails, the picture stops for about 12 s.
 After those links returned, eight shards of the scenario stalled for 5 to 18 s, and one had saved nothing since the jam.
 
 **Cause.** The traffic moves after 0.5 s, but the rest is serial, over round trips of 0.7 s.
