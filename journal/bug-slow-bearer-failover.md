@@ -16,5 +16,6 @@ After those links returned, eight shards of the scenario stalled for 5 to 18 s, 
 
 **Tried without gain.** A radio that waits 1.5 s after a session reset before it names a backup.
 
-**Test.** `BearerTest.watchedTracksLagLessThanThreeSecondsDuringEachFailover` is an expected failure. Its first assertion passed at first, and then
-failed by 15 ms when other changes shifted the execution. The passing test allows 4 s.
+**Test.** `BearerTest.watchedTracksLagLessThanThreeSecondsWhenEverySatelliteFails` is an expected failure. The test of one jam among seven
+posts is close to its bound of 3 s: 3,015 ms with pairs, and 2,800 ms with replica groups. With groups the failover itself peaks at 2.2 s, and the
+higher peak follows a move of the loaded shard 4.6 s after the jam. The scenario has not been run with groups.
