@@ -50,6 +50,7 @@ not kept: a notice after the next grant, and a lower log that replaces a higher 
 | --- | --- |
 | Deleted with their classes | `LogSearchTest`, `LongLineageTest`, `SnapshotReferenceTest`, `ShardMemberTest`, `SnapshotBackpressureTest`. `RestartedLogsTest`, `GrantTest` and `ShardSenderTest` cover the successors. |
 | Run with `standby_count = 1`, because their script needs the loss of a whole group or names one standby | All or some of `ClusterChangesTest`, `ControlTrafficTest`, `CopiedDisksTest`, `DegradedOwnerTest`, `DuplicateProcessTest`, `FencedResultsTest`, `ForcedRosterTest`, `FullDiskStartTest`, `HazardousExecutionsTest`, `LagLimitTest`, `LostStandbyTailTest`, `OutdatedRosterTest`, `RestartWithoutPartnerTest`, `RestorationTest`, `RetainedDropTest`, `ReturningPostTest`, `SmallClusterTest`, `SoleVoterTest`, `StalledVoterTest`, `StandbyLossTest`, `StoredPictureLagTest`, `WrongClocksTest` |
-| Expect another successor, epoch or transfer | `ClusterChangesTest`, `ControlTrafficTest`, `DegradedLinksTest`, `HazardousExecutionsTest`, `PeerInputTest`, `ConversionTest`, `PlacementTest` (one mirrored stream now doubles the bytes; 60 s to settle, was 40), `RadioPartitionTest` (grants within 4 s, was 3.5), `ReconfigurationTest` (was `SuccessionTest`), `RelayFailureTest`, `SealNoticeTest`, `ShardTransferTest`, `SlowMemberTest`, `StandbyLagTest`, `TakeoverTimeTest` (losses up to 2 s into a drain), `LogReplicationLoadTest` (90% of the uplink with two standbys) |
-| Now expected to fail | `StallLimitTest.radioBecomesTheOnlyStandbyAfterACrash` and `linkFallStallsNoShardOutsideItsHome` (5.06 s), and the stalls of `RadioBrigadeTest.partitionViolatesNoPromise...` |
+| Expect another successor, epoch or transfer | `ClusterChangesTest`, `ControlTrafficTest`, `DegradedLinksTest`, `HazardousExecutionsTest`, `PeerInputTest`, `ConversionTest`, `ReconfigurationTest` (was `SuccessionTest`), `RelayFailureTest`, `SealNoticeTest`, `ShardTransferTest`, `SlowMemberTest`, `StandbyLagTest`, `TakeoverTimeTest` |
+| Keep their bound with `standby_count = 1`, and have a wider one with 2 | `DegradedLinksTest` (lag 10 and 12 s), `LagLimitTest` (10 and 15 s), `LogReplicationLoadTest` (85 and 90% of the uplink), `PlacementTest` (settled in 40 and 60 s; byte ratio 2.0 and 2.5), `RadioPartitionTest` (grants known in 3.5 and 5 s) |
+| Now expected to fail, so regressions | `StallLimitTest.radioBecomesTheOnlyStandbyAfterACrash` and `linkFallStallsNoShardOutsideItsHome` (5.06 s), and the stalls of `RadioBrigadeTest.partitionViolatesNoPromise...` |
 | No longer expected to fail | The tests of `crash-without-partner`, `pair-cut-off-together`, `gray-failure-takeover`, `post-lost-during-move` and `unpublished-updates` |

@@ -28,10 +28,6 @@ final class CommitTracker {
     openNotices = grant.standbys().stream().map(standby -> new ArrayDeque<Notice>()).toList();
   }
 
-  int getEpoch() {
-    return grant.epoch();
-  }
-
   /** Returns the last saved index, or -1 until every standby has synced the epoch's start. */
   long getCommitIndex() {
     return commitIndex;

@@ -152,7 +152,7 @@ final class GrantProposer {
   /** Returns whether this post's proposal can lead to updates that {@code standby} never gets. */
   boolean canBypass(Incarnation standby) {
     return ownProposal != null
-        && (!ownProposal.standby().equals(standby)
+        && (!ownProposal.getMembers().contains(standby)
             || getProposalAgeMillis() > TimeBase.ROUND_TRIP_BOUND_MILLIS);
   }
 

@@ -31,9 +31,7 @@ final class ReplicaMerge {
   private final Clock clock;
   private final ClusterSettings settings;
   private final Membership membership;
-
   private final ShardMember member;
-
   private final TaskQueue tasks;
 
   /** Belongs to {@code tasks} until it is proposed. */
@@ -44,7 +42,6 @@ final class ReplicaMerge {
 
   private final Set<Integer> unansweredIds = new TreeSet<>();
   private final Set<Integer> answeredIds = new TreeSet<>();
-
   private final long deadlineMillis;
   private final boolean isUnanimous;
   private final Messenger messenger;
@@ -75,10 +72,8 @@ final class ReplicaMerge {
     this.clock = clock;
     this.settings = settings;
     this.membership = membership;
-
     this.isUnanimous = isUnanimous;
     this.member = member;
-
     tasks = new TaskQueue(background);
     this.messenger = messenger;
     this.grant = grant;
@@ -129,10 +124,8 @@ final class ReplicaMerge {
           LogBatch.decompressBatch(answer.snapshot(), new TrackDecoder(settings.precision())),
           state -> senderId != holderId && isObsolete(state, expiryTime.getMillis(state)));
       mergedIds.add(senderId);
-
     } catch (MalformedDataException exception) {
       // The other answers still apply.
-
     }
   }
 

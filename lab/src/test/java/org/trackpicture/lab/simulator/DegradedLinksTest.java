@@ -6,7 +6,9 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.lab.simulator.LoadedCluster.ResultCounts;
@@ -16,12 +18,19 @@ import org.trackpicture.testing.ExpectedFailure;
 class DegradedLinksTest {
   private static LoadedCluster startCluster(
       LinkClass linkClass, int postCount, int reportsPerSecond) {
+    return startCluster(
+        linkClass, postCount, reportsPerSecond, ClusterSettings.DEFAULT_STANDBY_COUNT);
+  }
+
+  private static LoadedCluster startCluster(
+      LinkClass linkClass, int postCount, int reportsPerSecond, int standbyCount) {
     LoadedCluster loaded =
         new LoadedCluster(
             Collections.nCopies(postCount, linkClass),
             Precision.STANDARD,
             2 * reportsPerSecond,
             reportsPerSecond,
+            standbyCount,
             1);
     loaded.runForMillis(12_000);
     return loaded;
@@ -113,9 +122,10 @@ class DegradedLinksTest {
     return results;
   }
 
-  @Test
-  void pictureFlowsAgainWithoutTheBacklogOfTheRateDrop() {
-    LoadedCluster loaded = startCluster(LinkClass.LONG_SATELLITE, 8, 6_000);
+  @ParameterizedTest
+  @CsvSource({"1, 10000", "2, 12000"})
+  void pictureFlowsAgainWithoutTheBacklogOfTheRateDrop(int standbyCount, long maxLagMillis) {
+    LoadedCluster loaded = startCluster(LinkClass.LONG_SATELLITE, 8, 6_000, standbyCount);
     Machine degraded = loaded.cluster.getMachine(2);
     List<Grant> keptGrants =
         loaded.getGrants().stream()
@@ -129,7 +139,7 @@ class DegradedLinksTest {
     long startTotalCount = loaded.getResultCounts(degraded).getTotalCount();
     loaded.runForMillis(8_000);
 
-    assertThat(loaded.lagMeter.getLagMillis(degraded).getMaxValue()).isLessThan(10_000);
+    assertThat(loaded.lagMeter.getLagMillis(degraded).getMaxValue()).isLessThan(maxLagMillis);
     ResultCounts results = loaded.getResultCounts(degraded);
     assertThat(results.unknownCount - startUnknownCount)
         .isLessThan((results.getTotalCount() - startTotalCount) / 5);

@@ -19,12 +19,14 @@ import org.trackpicture.core.track.Request;
 class PlacementTest {
   private static final LinkClass LINE_OF_SIGHT = new LinkClass("LINE_OF_SIGHT", 8_000, 30, 0.005);
 
-  @Test
-  void everyPairGetsALowDelayPostAndThenStays() {
+  @ParameterizedTest
+  @CsvSource({"1, 40000", "2, 60000"})
+  void everyPairGetsALowDelayPostAndThenStays(int standbyCount, int settlingMillis) {
     List<LinkClass> links = new ArrayList<>(Collections.nCopies(4, LinkClass.LONG_SATELLITE));
     links.addAll(List.of(LINE_OF_SIGHT, LINE_OF_SIGHT, LINE_OF_SIGHT, RADIO));
-    LoadedCluster loaded = new LoadedCluster(links, Precision.STANDARD, 1_500, 500, 1);
-    loaded.runForMillis(60_000);
+    LoadedCluster loaded =
+        new LoadedCluster(links, Precision.STANDARD, 1_500, 500, standbyCount, 1);
+    loaded.runForMillis(settlingMillis);
     List<Grant> grants = loaded.getGrants();
 
     loaded.runForMillis(60_000);
@@ -63,11 +65,13 @@ class PlacementTest {
     assertThat(moveCounts.get(1)).as("moves in the second 55 s, of %s", moveCounts).isZero();
   }
 
-  @Test
-  void radiosGetDifferentBackupsInAColdStart() {
+  @ParameterizedTest
+  @CsvSource({"1, 2.0", "2, 2.5"})
+  void radiosGetDifferentBackupsInAColdStart(int standbyCount, double maxRatio) {
     List<LinkClass> links = new ArrayList<>(Collections.nCopies(16, SATELLITE));
     links.addAll(Collections.nCopies(8, RADIO));
-    LoadedCluster loaded = new LoadedCluster(links, Precision.STANDARD, 6_000, 2_000, 1);
+    LoadedCluster loaded =
+        new LoadedCluster(links, Precision.STANDARD, 6_000, 2_000, standbyCount, 1);
 
     loaded.runForMillis(6_000);
 
@@ -79,9 +83,9 @@ class PlacementTest {
                         .counters()
                         .getOrDefault("link_received_picture_bytes", 0L))
             .toList();
-    // Each mirrored stream adds about 100% to the bytes of the logs.
+    // Each mirrored stream adds 60 to 100% to the bytes of the logs.
     assertThat((double) Collections.max(byteCounts) / Collections.min(byteCounts))
-        .isBetween(1.3, 2.5);
+        .isBetween(1.3, maxRatio);
   }
 
   @Test

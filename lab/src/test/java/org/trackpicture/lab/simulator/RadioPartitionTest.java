@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Precision;
@@ -14,10 +15,20 @@ import org.trackpicture.lab.history.Limits;
 class RadioPartitionTest {
   private static LoadedCluster startCluster(
       int satelliteCount, int radioCount, int trackCount, int reportsPerSecond) {
+    return startCluster(
+        satelliteCount,
+        radioCount,
+        trackCount,
+        reportsPerSecond,
+        ClusterSettings.DEFAULT_STANDBY_COUNT);
+  }
+
+  private static LoadedCluster startCluster(
+      int satelliteCount, int radioCount, int trackCount, int reportsPerSecond, int standbyCount) {
     List<LinkClass> links =
         LoadedClusters.createLinks(LinkClass.SATELLITE, satelliteCount, radioCount);
     LoadedCluster loaded =
-        new LoadedCluster(links, Precision.STANDARD, trackCount, reportsPerSecond, 1);
+        new LoadedCluster(links, Precision.STANDARD, trackCount, reportsPerSecond, standbyCount, 1);
     loaded.runForMillis(40_000);
     return loaded;
   }
@@ -84,6 +95,24 @@ class RadioPartitionTest {
       assertThat(LoadedCluster.getStatus(radio).shards())
           .extracting(PostStatus.Shard::grant)
           .as("grants 1 s after the last decision")
+          .isEqualTo(loaded.getGrants());
+    }
+  }
+
+  @Test
+  void radiosWithAQuorumKnowEveryNewGrantOfPairsInTime() {
+    LoadedCluster loaded = startCluster(3, 9, 1_000, 200, 1);
+    List<Machine> radios = isolateRadios(loaded);
+
+    loaded.runForMillis(3_500);
+
+    assertThat(loaded.getGrants())
+        .as("grants after 3.5 s")
+        .allMatch(grant -> Collections.min(grant.getMemberIds()) >= 3);
+    for (Machine radio : radios) {
+      assertThat(LoadedCluster.getStatus(radio).shards())
+          .extracting(PostStatus.Shard::grant)
+          .as("grants after 3.5 s")
           .isEqualTo(loaded.getGrants());
     }
   }

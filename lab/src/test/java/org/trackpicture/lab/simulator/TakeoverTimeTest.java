@@ -35,10 +35,11 @@ final class TakeoverTimeTest {
   }
 
   @ParameterizedTest
-  @MethodSource("getHandoffDelaysMillis")
+  @MethodSource("getDelaysMillis")
   void ownerIsLostWhileItHandsOffItsShards(int delayMillis) {
+    // After 2 s, the drained owner can hold no role, so that no shard stalls.
     assertThat(measureOwnerLossDuringDrain(script -> script.owner, delayMillis))
-        .isBetween(1L, PROMISED_MILLIS);
+        .isBetween(delayMillis <= 2_000 ? 1L : 0L, PROMISED_MILLIS);
   }
 
   @ParameterizedTest
@@ -83,11 +84,6 @@ final class TakeoverTimeTest {
   private static void startDrain(ScriptedCluster script, Machine machine) {
     script.cluster.executeAdminCommand(
         machine, new AdminCommand.DrainPost(machine.toString(), true));
-  }
-
-  /** After 2 s, the drained owner holds no role that it could lose. */
-  private static IntStream getHandoffDelaysMillis() {
-    return getDelaysMillis().filter(delayMillis -> delayMillis <= 2_000);
   }
 
   private static IntStream getDelaysMillis() {
