@@ -229,8 +229,15 @@ final class CotDecoder extends FeedDecoder {
       sink.onEvent("repeated");
       return;
     }
-    String trackId = ReportFields.checkTrackId(event.getAttribute(CotEvent.EVENT, "uid"));
+    String uid = event.getAttribute(CotEvent.EVENT, "uid");
     long timeMillis = event.parseTime("time");
+    // A device can also have such a uid itself, so the cancellation still applies to the whole uid.
+    if (!raisedKinds.containsKey(new SenderTrack(source, uid))
+        && cancelFurtherAlert(uid, timeMillis, sink)
+        && uid.getBytes(StandardCharsets.UTF_8).length > ReportFields.MAX_TRACK_ID_BYTES) {
+      return;
+    }
+    String trackId = ReportFields.checkTrackId(uid);
     AlertKind namedKind = AlertKind.fromCotType(type);
     Set<AlertKind> kinds = raisedKinds.getOrDefault(new SenderTrack(source, trackId), Set.of());
     if (namedKind == null && kinds.size() > 1 && kinds.contains(AlertKind.EVACUATION)) {
@@ -244,6 +251,19 @@ final class CotDecoder extends FeedDecoder {
       // This ends the alerts of its source, and marks a track without any stale.
       sink.onDelete(trackId, timeMillis, false);
     }
+  }
+
+  /** Returns whether {@link CotEncoder} gives {@code uid} to one of a track's further alerts. */
+  private static boolean cancelFurtherAlert(String uid, long timeMillis, FeedSink sink) {
+    for (AlertKind kind : EnumSet.complementOf(EnumSet.of(AlertKind.EMERGENCY))) {
+      String suffix = CotEncoder.getAlertUidSuffix(kind);
+      if (uid.length() > suffix.length() && uid.endsWith(suffix)) {
+        String trackId = uid.substring(0, uid.length() - suffix.length());
+        sink.onCancellation(ReportFields.checkTrackId(trackId), kind, timeMillis, true);
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -280,7 +280,11 @@ final class CotEncoder implements StreamEncoder {
   }
 
   private static String getAlertUid(TrackState track, AlertKind kind) {
-    return track.id() + "-" + ReportFields.getPublicName(kind);
+    return track.id() + getAlertUidSuffix(kind);
+  }
+
+  static String getAlertUidSuffix(AlertKind kind) {
+    return "-" + ReportFields.getPublicName(kind);
   }
 
   /** Returns the kinds of the alerts after the most severe one. */

@@ -14,9 +14,12 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.outbox.Outbox;
 import org.trackpicture.server.outbox.OutboxEntry.Status;
+import org.trackpicture.testing.ExpectedFailure;
 
 class OutboxApiTest extends ApiFixture {
   private static final String PATH = "/v1/outbox/kestrel/voice";
@@ -84,6 +87,27 @@ class OutboxApiTest extends ApiFixture {
     assertThat(sendGet("/v1/local-contacts").text())
         .contains("\"lon\":18,")
         .doesNotContain("VOICE");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "cancelled-entry-stays-at-peers", message = "contact of the cancelled entry")
+  void cancelledEntryOfAKnownIdEndsItsContactAtPeers() throws Exception {
+    try (FakePost peer = new FakePost()) {
+      peer.state = PostStatus.State.CUT_OFF;
+      peer.fanOut.startThread(peer);
+      TrackState saved = FakePost.createTrack("kestrel/voice", 1, 0, false);
+      post.fanOut.onTrack(saved);
+      peer.fanOut.onTrack(saved);
+      post.advanceTime(5_000);
+      peer.advanceTime(5_000);
+      addEntry("{\"lat\":0,\"lon\":0.001}", 5_000);
+      FakePost.waitUntil(() -> deliverFacts(peer) != null);
+      Object sharedEntry = post.sharedFactsById.get("kestrel/voice");
+      sendRequest("DELETE", PATH, "");
+      FakePost.waitUntil(() -> !sharedEntry.equals(post.sharedFactsById.get("kestrel/voice")));
+
+      assertThat(deliverFacts(peer)).as("contact of the cancelled entry").isNull();
+    }
   }
 
   @Test
@@ -214,6 +238,12 @@ class OutboxApiTest extends ApiFixture {
         body,
         DecisionClock.DECIDED_AT_HEADER,
         Long.toString(FakePost.NOW_MILLIS + offsetMillis));
+  }
+
+  private LocalContact deliverFacts(FakePost peer) {
+    peer.fanOut.getLocalContacts().addSharedFacts(List.copyOf(post.sharedFactsById.values()));
+    peer.fanOut.findTrack("", false).join();
+    return peer.fanOut.getLocalContacts().findContact("kestrel/voice");
   }
 
   private void reconnectPost(RefusalReason refusalReason) {

@@ -14,6 +14,7 @@ import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.server.report.ReportFields;
 import org.trackpicture.server.report.SensorReport;
 
 class CotDecoderTest {
@@ -246,5 +247,23 @@ class CotDecoderTest {
     }
 
     assertThat(sink.others).containsExactly("cancel u EMERGENCY");
+  }
+
+  @Test
+  void cancellationOfAFurtherAlertsUidEndsThatAlertOfItsTrack() {
+    String longestId = "x".repeat(ReportFields.MAX_TRACK_ID_BYTES);
+    sink.decodeAt(0, createEvent("u-breach", "b-a-o-can", ""));
+    sink.decodeAt(0, createEvent(longestId + "-evacuation", "b-a-o-can", ""));
+
+    assertThat(sink.others)
+        .containsExactly(
+            "cancel u BREACH", "withdraw u-breach", "cancel " + longestId + " EVACUATION");
+  }
+
+  @Test
+  void cancellationOfAnAlertThatWasRaisedUnderSuchAUidLeavesTheShorterId() {
+    sink.decodeAt(0, createEvent("u-breach", "b-a-g", ""), createEvent("u-breach", "b-a-o-can", ""));
+
+    assertThat(sink.others).containsExactly("withdraw u-breach");
   }
 }
