@@ -5,8 +5,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.lab.benchmark.CodecBenchmark;
+import org.trackpicture.lab.benchmark.HistoryBenchmark;
 import org.trackpicture.lab.load.LoadMix;
 import org.trackpicture.lab.load.LoadSettings;
 import picocli.CommandLine.Command;
@@ -29,6 +31,7 @@ final class CodecBenchmarkCommand implements Callable<Integer> {
     SATELLITE,
     RELAY,
     DIVISION,
+    HISTORY,
     FIELD,
     FIELD_NO_ACCURACY
   }
@@ -53,7 +56,7 @@ final class CodecBenchmarkCommand implements Callable<Integer> {
       split = ",",
       defaultValue = "domains,satellite,relay",
       description =
-          "Streams of the synthetic load to measure: domains, satellite, relay, division for the shard logs of 600,000 tracks, or field and field_no_accuracy for the shard logs and the relay of that load.")
+          "Streams of the synthetic load to measure: domains, satellite, relay, division for the shard logs of 600,000 tracks, history for an hour of the track history, or field and field_no_accuracy for the shard logs and the relay of that load.")
   private List<Case> cases;
 
   @Option(names = "--seed", description = "Seed of the load.")
@@ -95,16 +98,19 @@ final class CodecBenchmarkCommand implements Callable<Integer> {
         benchmark.measureFile(file);
       }
       if (files.isEmpty()) {
-        cases.forEach(benchmarkCase -> measureCase(benchmark, benchmarkCase));
+        for (Case benchmarkCase : cases) {
+          measureCase(benchmark, benchmarkCase, precision);
+        }
       }
     }
     return 0;
   }
 
-  private void measureCase(CodecBenchmark benchmark, Case benchmarkCase) {
+  private void measureCase(CodecBenchmark benchmark, Case benchmarkCase, Precision precision)
+      throws IOException {
     LoadSettings load =
         (switch (benchmarkCase) {
-              case DOMAINS, SATELLITE, RELAY ->
+              case DOMAINS, SATELLITE, RELAY, HISTORY ->
                   LoadSettings.createBrigade(seed).withRadarNoise(radarNoiseMetres);
               case DIVISION -> LoadSettings.createDivision(seed).withRadarNoise(radarNoiseMetres);
               case FIELD -> LoadSettings.createField(seed, LoadMix.FIELD);
@@ -118,6 +124,9 @@ final class CodecBenchmarkCommand implements Callable<Integer> {
         benchmark.measureSatelliteStreams(load);
         benchmark.measureRelay(load, sweepMillis, framesPerSweep);
       }
+      case HISTORY ->
+          new HistoryBenchmark(precision, spec.commandLine().getOut())
+              .measureHistory(load, TimeUnit.HOURS.toMillis(1));
       case RELAY -> benchmark.measureRelay(load, sweepMillis, framesPerSweep);
     }
   }

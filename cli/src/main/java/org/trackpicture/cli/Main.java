@@ -26,6 +26,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       PostCommand.class,
       StatusCommand.class,
       WatchCommand.class,
+      ExportCommand.class,
       FeedCommand.class,
       AdminCommands.class,
       LabCommand.class,

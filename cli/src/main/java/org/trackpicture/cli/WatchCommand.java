@@ -5,7 +5,6 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import org.trackpicture.client.Filter;
 import org.trackpicture.client.PictureSnapshot;
 import org.trackpicture.client.TrackPictureClient;
@@ -22,28 +21,7 @@ final class WatchCommand implements Callable<Integer> {
   private static final int NOT_CURRENT_EXIT_STATUS = 3;
 
   @Mixin private ConnectionOptions connection;
-
-  @Option(
-      names = "--bbox",
-      paramLabel = "W,S,E,N",
-      description = "Only tracks in this area, in degrees.")
-  private @Nullable String boundingBox;
-
-  @Option(names = "--domain", paramLabel = "LIST", description = "Any of air, land, sea, unknown.")
-  private @Nullable String domains;
-
-  @Option(
-      names = "--affiliation",
-      paramLabel = "LIST",
-      description =
-          "Any of friend, assumed_friend, hostile, suspect, neutral, unknown. friend includes assumed_friend, and hostile includes suspect.")
-  private @Nullable String affiliations;
-
-  @Option(
-      names = "--id-prefix",
-      paramLabel = "TEXT",
-      description = "Only ids that start with TEXT.")
-  private @Nullable String idPrefix;
+  @Mixin private FilterOptions filterOptions;
 
   @Option(names = "--no-priority", description = "Ask for no priority on an overloaded link.")
   private boolean noPriority;
@@ -60,7 +38,7 @@ final class WatchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     TrackPictureClient client = connection.createClient();
-    Filter filter = new Filter(boundingBox, domains, affiliations, idPrefix, !noPriority);
+    Filter filter = filterOptions.createFilter(!noPriority);
     WatchPrinter printer =
         new WatchPrinter(
             json,

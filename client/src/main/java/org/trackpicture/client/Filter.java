@@ -35,9 +35,12 @@ public record Filter(
   }
 
   String toQuery() {
-    return "?priority="
-        + priority
-        + formatParameter("bbox", bbox)
+    return "?priority=" + priority + formatSelection();
+  }
+
+  /** Returns the parameters that select tracks, each after an ampersand. */
+  String formatSelection() {
+    return formatParameter("bbox", bbox)
         + formatParameter("domain", domain)
         + formatParameter("affiliation", affiliation)
         + formatParameter("id_prefix", idPrefix);

@@ -238,6 +238,11 @@ public final class TrackPictureClient {
     return new Outbox(connector, decisionClock);
   }
 
+  /** Returns the access to past versions and pictures. */
+  public TrackHistory getHistory() {
+    return new TrackHistory(connector);
+  }
+
   /** Sets the operator's affiliation of a track, or clears it if {@code affiliation} is null. */
   public SubmitResult amendAffiliation(String trackId, @Nullable String affiliation)
       throws IOException {

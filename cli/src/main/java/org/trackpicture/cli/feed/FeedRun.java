@@ -41,8 +41,6 @@ public final class FeedRun {
   private static final Pattern METADATA_ENTRY =
       Pattern.compile("(^|/)(__MACOSX/|\\._|(\\.DS_Store|Thumbs\\.db|desktop\\.ini)$)");
 
-  private static final long PROGRESS_INTERVAL_MILLIS = 250;
-  private static final int PROGRESS_BAR_WIDTH = 30;
   private static final String STANDARD_INPUT = "-";
 
   /** Windows writes the names of a ZIP's entries in this charset, unless it marks them as UTF-8. */
@@ -195,7 +193,7 @@ public final class FeedRun {
     try {
       while (remainingCount > 0) {
         Future<Boolean> completed =
-            completions.poll(PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            completions.poll(ProgressBar.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         remainingCount -= completed != null && completed.get() ? 1 : 0;
         sinks.forEach(InputSink::flushLiveReports);
         printProgress(totalWork);
@@ -220,37 +218,19 @@ public final class FeedRun {
     try {
       submitter.finishSubmission();
     } finally {
-      eraseProgress();
+      ProgressBar.eraseProgress();
       summary.printSummary(System.out);
     }
   }
 
   static void printNotice(String text) {
-    eraseProgress();
+    ProgressBar.eraseProgress();
     System.err.println(text);
   }
 
-  private static void eraseProgress() {
-    System.err.print(isTerminal() ? "\r\033[K" : "");
-  }
-
   private void printProgress(long totalWork) {
-    if (isTerminal()) {
-      double fraction = totalWork == 0 ? 0 : Math.min(1, (double) completedWork.get() / totalWork);
-      int filledWidth = (int) (fraction * PROGRESS_BAR_WIDTH);
-      System.err.printf(
-          Locale.ROOT,
-          "\r[%s%s] %3.0f%%  %,d results",
-          "#".repeat(filledWidth),
-          "-".repeat(PROGRESS_BAR_WIDTH - filledWidth),
-          100 * fraction,
-          summary.getResultCount());
-    }
-  }
-
-  @SuppressWarnings("SystemConsoleNull")
-  private static boolean isTerminal() {
-    return System.console() != null;
+    double fraction = totalWork == 0 ? 0 : Math.min(1, (double) completedWork.get() / totalWork);
+    ProgressBar.printProgress(fraction, summary.getResultCount(), "results");
   }
 
   private InputStream countBytes(InputStream input) {

@@ -25,6 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.server.access.AccessControl;
+import org.trackpicture.server.archive.TrackArchive;
 import org.trackpicture.server.config.ConnectionLimits;
 import org.trackpicture.server.config.ServerTls;
 import org.trackpicture.server.fanout.FanOut;
@@ -38,6 +39,7 @@ public final class ApiServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiServer.class);
   private static final int MAX_EVENT_LOOP_COUNT = 2;
   private static final int WORKER_COUNT = 2;
+  private static final int HISTORY_READER_COUNT = 4;
   private static final int WORKER_QUEUE_CAPACITY = 1024;
   private static final int MAX_HEAD_BYTES = 16 * 1024;
   private static final int MAX_CHUNK_BYTES = 64 * 1024;
@@ -50,11 +52,16 @@ public final class ApiServer implements AutoCloseable {
 
   private final EventLoopGroup eventLoops;
   private final ServerLimits limits;
-  private final ExecutorService workers = createWorkers("http-worker", WORKER_QUEUE_CAPACITY);
+  private final ExecutorService workers =
+      createWorkers("http-worker", WORKER_COUNT, WORKER_QUEUE_CAPACITY);
 
   /** A stalled disk blocks these, and each queued read holds a connection. */
   private final ExecutorService baseMapReaders =
-      createWorkers("base-map-reader", WORKER_QUEUE_CAPACITY / 4);
+      createWorkers("base-map-reader", WORKER_COUNT, WORKER_QUEUE_CAPACITY / 4);
+
+  /** A read holds its thread until the client has taken the response. */
+  private final ExecutorService historyReaders =
+      createWorkers("history-reader", HISTORY_READER_COUNT, WORKER_QUEUE_CAPACITY / 16);
 
   private final PostMetrics metrics;
   private final Router router;
@@ -66,6 +73,7 @@ public final class ApiServer implements AutoCloseable {
       PostHandle post,
       FanOut fanOut,
       Outbox outbox,
+      TrackArchive archive,
       AccessControl accessControl) {
     eventLoops =
         ArrivalWatermark.createEventLoops(
@@ -83,6 +91,11 @@ public final class ApiServer implements AutoCloseable {
         "outbox_entries",
         "Waiting, unknown and refused entries of the outbox.",
         () -> outbox.getEntries().size());
+    metrics.addGauge("history_bytes", "Size of the track history's files.", archive::getByteCount);
+    metrics.addGauge(
+        "history_recording",
+        "1 while the post records its track history.",
+        () -> archive.isRecording() ? 1 : 0);
     StatusDocument statusDocument =
         new StatusDocument(settings, clusterSettings, alarmMonitor, metrics, fanOut, outbox);
     StaticFiles staticFiles =
@@ -92,8 +105,12 @@ public final class ApiServer implements AutoCloseable {
         new ReportEndpoint(
                 clusterSettings.precision(), post, metrics, accessControl.getAuditLog(), workers)
             .getRoutes());
+    HistoryEndpoints history =
+        new HistoryEndpoints(clusterSettings, post, fanOut, archive, historyReaders);
+    routes.addAll(history.getRoutes());
     routes.addAll(
-        new PictureEndpoints(clusterSettings, post, fanOut, statusDocument, limits).getRoutes());
+        new PictureEndpoints(clusterSettings, post, fanOut, statusDocument, limits, history)
+            .getRoutes());
     DecisionClock decisionClock = new DecisionClock(post::getClusterTimeMillis);
     routes.addAll(
         new OperatorEndpoints(
@@ -132,6 +149,7 @@ public final class ApiServer implements AutoCloseable {
       PostHandle post,
       FanOut fanOut,
       Outbox outbox,
+      TrackArchive archive,
       AccessControl accessControl)
       throws IOException {
     ApiSettings.Tls tls = settings.tls();
@@ -141,7 +159,7 @@ public final class ApiServer implements AutoCloseable {
             : new ServerTls(
                 tls.certificateFile(), tls.privateKeyFile(), null, post::getClusterTimeMillis);
     ApiServer server =
-        new ApiServer(settings, clusterSettings, post, fanOut, outbox, accessControl);
+        new ApiServer(settings, clusterSettings, post, fanOut, outbox, archive, accessControl);
     server.bindSocket(settings, serverTls, accessControl);
     return server;
   }
@@ -163,13 +181,15 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     workers.shutdownNow();
     baseMapReaders.shutdownNow();
+    historyReaders.shutdownNow();
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private static ExecutorService createWorkers(String threadName, int queueCapacity) {
+  private static ExecutorService createWorkers(
+      String threadName, int threadCount, int queueCapacity) {
     return new ThreadPoolExecutor(
-        WORKER_COUNT,
-        WORKER_COUNT,
+        threadCount,
+        threadCount,
         0,
         TimeUnit.SECONDS,
         new ArrayBlockingQueue<>(queueCapacity),

@@ -16,8 +16,8 @@ import org.trackpicture.server.fanout.Step;
 import org.trackpicture.server.fanout.StreamEncoder;
 
 /** Encodes one snapshot as RFC 4180 rows of JSON members. Each response needs its own instance. */
-final class CsvEncoder implements StreamEncoder {
-  private static final List<String> COLUMNS =
+public final class CsvEncoder implements StreamEncoder {
+  public static final List<String> COLUMNS =
       List.of(
           "track_id",
           "observed_at",
@@ -78,11 +78,16 @@ final class CsvEncoder implements StreamEncoder {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    writeRow(
-        COLUMNS.stream()
-            .map(column -> formatCell(column, members.path(column)))
-            .collect(Collectors.joining(",")),
-        output);
+    writeRow(formatRow(COLUMNS, members), output);
+  }
+
+  /**
+   * Returns the values of {@code columns} in the JSON object {@code members}, without a line end.
+   */
+  public static String formatRow(List<String> columns, JsonNode members) {
+    return columns.stream()
+        .map(column -> formatCell(column, members.path(column)))
+        .collect(Collectors.joining(","));
   }
 
   private void writeHeader(OutputBuffer output) {
@@ -98,13 +103,15 @@ final class CsvEncoder implements StreamEncoder {
 
   /** A spreadsheet would round a time in Unix milliseconds to six digits. */
   private static String formatCell(String column, JsonNode value) {
-    if (column.equals("observed_at")) {
+    if (column.endsWith("_at")) {
       return Instant.ofEpochMilli(value.asLong()).toString();
     }
     if (value.isTextual()) {
       String prefix = FORMULA_START.matcher(value.asText()).lookingAt() ? "'" : "";
       return '"' + prefix + value.asText().replace("\"", "\"\"") + '"';
     }
-    return value.isNumber() ? value.decimalValue().toPlainString() : value.asText();
+    return value.isNumber()
+        ? value.decimalValue().stripTrailingZeros().toPlainString()
+        : value.asText();
   }
 }

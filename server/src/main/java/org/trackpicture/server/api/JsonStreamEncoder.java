@@ -19,8 +19,8 @@ final class JsonStreamEncoder implements StreamEncoder {
   private static final byte[] DROP = encodeText("{\"type\":\"drop\",");
   private static final byte[] PREVIOUS_VERSION = encodeText(",\"previous_version\":");
   private static final byte[] SHARD = encodeText(",\"shard\":");
-  private static final byte[] EXPIRED = encodeText(",\"expired\":true");
-  private static final byte[] COMPACTED = encodeText(",\"compacted\":true");
+  static final byte[] EXPIRED = encodeText(",\"expired\":true");
+  static final byte[] COMPACTED = encodeText(",\"compacted\":true");
 
   private final byte[] prefix;
   private final byte[] suffix;

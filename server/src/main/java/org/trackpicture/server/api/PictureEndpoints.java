@@ -45,6 +45,8 @@ final class PictureEndpoints {
       Stream.concat(
               FilterParser.PARAMETER_NAMES.stream(), Stream.of(ALLOW_STALE, "priority", "local"))
           .toList();
+  private static final List<String> LIST_PARAMETER_NAMES =
+      Stream.concat(PARAMETER_NAMES.stream(), Stream.of(HistoryEndpoints.AT)).toList();
   private static final List<String> CONTACT_PARAMETER_NAMES =
       Stream.concat(FilterParser.PARAMETER_NAMES.stream(), Stream.of("known")).toList();
 
@@ -55,13 +57,16 @@ final class PictureEndpoints {
   private final StreamEncoder eventEncoder;
   private final Map<Subprotocol, StreamEncoder> binaryEncoders = new EnumMap<>(Subprotocol.class);
   private final ServerLimits limits;
+  private final HistoryEndpoints history;
 
   PictureEndpoints(
       ClusterSettings settings,
       PostHandle post,
       FanOut fanOut,
       StatusDocument statusDocument,
-      ServerLimits limits) {
+      ServerLimits limits,
+      HistoryEndpoints history) {
+    this.history = history;
     this.limits = limits;
     this.settings = settings;
     this.post = post;
@@ -121,8 +126,7 @@ final class PictureEndpoints {
   }
 
   private void listTracks(Exchange exchange) {
-    Parameters parameters = exchange.getParameters(PARAMETER_NAMES);
-    SubscriptionRequest request = createRequest(exchange, parameters, Mode.SNAPSHOT);
+    Parameters parameters = exchange.getParameters(LIST_PARAMETER_NAMES);
     String mediaType =
         exchange.selectMediaType(
             MediaTypes.NDJSON, MediaTypes.GEOJSON, MediaTypes.JSON, MediaTypes.CSV);
@@ -133,6 +137,11 @@ final class PictureEndpoints {
           case MediaTypes.CSV -> new CsvEncoder();
           default -> (step, context, output) -> writeTrackLine(step.track(), context, output);
         };
+    if (parameters.findValue(HistoryEndpoints.AT) != null) {
+      history.listPastTracks(exchange, parameters, encoder, mediaType);
+      return;
+    }
+    SubscriptionRequest request = createRequest(exchange, parameters, Mode.SNAPSHOT);
     Set<Integer> withheldShards = Set.copyOf(AlarmMonitor.getWithheldShards(post.getStatus()));
     if (request.unconfirmed()
         || withheldShards.isEmpty()

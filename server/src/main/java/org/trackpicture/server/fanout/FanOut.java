@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -79,6 +78,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
 
   private volatile Statistics statistics = new Statistics(0, 0, 0, 0);
   private volatile @Nullable Thread thread;
+  private volatile @Nullable PictureRecorder recorder;
   private volatile boolean closed;
   private List<TrackFilter> watchedFilters = List.of();
   private boolean subscriptionsChanged;
@@ -95,6 +95,10 @@ public final class FanOut implements PictureListener, AutoCloseable {
   FanOut(ClusterSettings settings, int contactCapacity) {
     this.settings = settings;
     localContacts = new LocalContacts(settings, contactCapacity, this::findSavedState);
+  }
+
+  public void setRecorder(PictureRecorder newRecorder) {
+    recorder = newRecorder;
   }
 
   /** Starts the fan-out thread. {@code post.getStatus()} must already return a snapshot. */
@@ -156,13 +160,10 @@ public final class FanOut implements PictureListener, AutoCloseable {
     Picture picture = withheldPicture;
     return CompletableFuture.supplyAsync(
         () ->
-            IntStream.range(0, picture.getSlotCount())
-                .mapToObj(picture::getTrack)
+            picture.getLiveTracks().stream()
                 .filter(
                     track ->
-                        track != null
-                            && !track.dropped()
-                            && filter.matches(track)
+                        filter.matches(track)
                             && shards.contains(settings.shardMap().getShard(track.id())))
                 .toList(),
         this::submitTask);
@@ -173,6 +174,11 @@ public final class FanOut implements PictureListener, AutoCloseable {
     return CompletableFuture.supplyAsync(
             () -> livePicture.getLastAmendment(trackId), this::submitTask)
         .orTimeout(LOOKUP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Completes once every track that was reported before this call has been shown. */
+  public CompletableFuture<Boolean> awaitCycle() {
+    return CompletableFuture.supplyAsync(() -> true, this::submitTask);
   }
 
   /** Returns the ids of the live tracks that count for {@code source}. */
@@ -268,6 +274,12 @@ public final class FanOut implements PictureListener, AutoCloseable {
       sendDrainedTracks(context);
     }
     serveAll(subscriptions, Subscription::flushSteps);
+    if (recorder != null) {
+      recorder.onCycleEnd(
+          context.nowMillis(),
+          context.status().state() == PostStatus.State.RECOVERING,
+          livePicture::getLiveTracks);
+    }
   }
 
   private void sendDrainedTracks(EncodingContext context) {
@@ -288,6 +300,9 @@ public final class FanOut implements PictureListener, AutoCloseable {
     }
     drainedTracks.clear();
     serveAll(subscriptions, subscription -> subscription.sendSteps(batch, context));
+    if (recorder != null) {
+      recorder.onSteps(batch.getSteps(), context.nowMillis());
+    }
     stepCount += batch.getSize();
     batch.clear();
   }

@@ -176,6 +176,17 @@ final class Picture {
     return slot < 0 ? null : getTrack(slot);
   }
 
+  List<TrackState> getLiveTracks() {
+    List<TrackState> tracks = new ArrayList<>(slotCount);
+    for (int slot = 0; slot < slotCount; slot++) {
+      TrackState track = getTrack(slot);
+      if (track != null && !track.dropped()) {
+        tracks.add(track);
+      }
+    }
+    return tracks;
+  }
+
   List<String> findTrackIds(String source) {
     List<String> trackIds = new ArrayList<>();
     for (int slot = 0; slot < slotCount; slot++) {

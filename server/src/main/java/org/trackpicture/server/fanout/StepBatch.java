@@ -88,6 +88,10 @@ final class StepBatch {
     return steps.size();
   }
 
+  List<Step> getSteps() {
+    return steps;
+  }
+
   Step getStep(int index) {
     return steps.get(index);
   }

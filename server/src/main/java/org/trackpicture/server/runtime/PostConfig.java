@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.server.api.ApiSettings;
+import org.trackpicture.server.archive.ArchiveSettings;
 import org.trackpicture.server.config.ClusterFile;
 import org.trackpicture.server.config.ConnectionLimits;
 import org.trackpicture.server.config.HostPort;
@@ -47,6 +48,7 @@ public record PostConfig(
     int shutdownDrainSeconds,
     int maxConnections,
     int maxRequestsPerSecond,
+    ArchiveSettings archive,
     FeedsConfig feeds,
     @Nullable Path demoSilenceFile) {
   private static final int DEFAULT_SHUTDOWN_DRAIN_SECONDS = 20;
@@ -95,6 +97,7 @@ public record PostConfig(
                 1,
                 MAX_REQUESTS_PER_SECOND,
                 ApiSettings.DEFAULT_MAX_REQUESTS_PER_SECOND),
+            ArchiveSettings.readFrom(table),
             FeedsConfig.read(table, cluster.precision()),
             table.hasKey("demo_silence_file") ? table.getPath("demo_silence_file") : null);
     table.rejectUnknownKeys();

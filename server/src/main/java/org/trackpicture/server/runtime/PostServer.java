@@ -34,6 +34,7 @@ import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Role;
 import org.trackpicture.server.api.ApiServer;
 import org.trackpicture.server.api.ApiSettings;
+import org.trackpicture.server.archive.TrackArchive;
 import org.trackpicture.server.config.ClusterFile;
 import org.trackpicture.server.config.ErrorMessages;
 import org.trackpicture.server.config.HostPort;
@@ -111,7 +112,15 @@ public final class PostServer implements AutoCloseable {
                   revocations,
                   config.getRevocationFiles(),
                   config.getPreallocatedRevocationFile()));
+      TrackArchive archive =
+          registerComponent(
+              new TrackArchive(
+                  config.dataDirectory().resolve(TrackArchive.DIRECTORY_NAME),
+                  config.archive(),
+                  settings.precision()));
+      archive.startThread();
       FanOut fanOut = registerComponent(new FanOut(settings));
+      fanOut.setRecorder(archive.getRecorder());
       protocol = registerComponent(createProtocolThread(directory, settings, fanOut, history));
       fanOut.startThread(protocol);
       PostHandle post = new LocalContactRecorder(protocol, fanOut.getLocalContacts());
@@ -131,6 +140,7 @@ public final class PostServer implements AutoCloseable {
                   new RevocationRecorder(post, revocations, revocationFiles),
                   fanOut,
                   outbox,
+                  archive,
                   accessControl));
       registerComponent(
           FeedServer.startServer(

@@ -30,6 +30,8 @@ import org.trackpicture.server.access.AccessControl;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Role;
+import org.trackpicture.server.archive.ArchiveSettings;
+import org.trackpicture.server.archive.TrackArchive;
 import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContactRecorder;
@@ -51,6 +53,7 @@ abstract class ApiFixture {
   AccessControl accessControl;
   ApiServer server;
   Outbox outbox;
+  TrackArchive archive;
 
   /** A token is "secret-" and a role's name. */
   String token = "secret-administrator";
@@ -112,6 +115,7 @@ abstract class ApiFixture {
   void restartServer() throws IOException {
     server.close();
     outbox.close();
+    archive.close();
     startApi(directory.resolve("map.pmtiles"));
   }
 
@@ -124,6 +128,13 @@ abstract class ApiFixture {
             recorder,
             post.fanOut.getLocalContacts(),
             accessControl);
+    archive =
+        new TrackArchive(
+            directory.resolve(TrackArchive.DIRECTORY_NAME),
+            new ArchiveSettings(86_400_000, 1 << 30, 0),
+            FakePost.SETTINGS.precision());
+    archive.startThread();
+    post.fanOut.setRecorder(archive.getRecorder());
     server =
         ApiServer.startServer(
             new ApiSettings(
@@ -150,6 +161,7 @@ abstract class ApiFixture {
             recorder,
             post.fanOut,
             outbox,
+            archive,
             accessControl);
   }
 
@@ -158,6 +170,7 @@ abstract class ApiFixture {
     post.resumeEventLoops();
     server.close();
     outbox.close();
+    archive.close();
     post.close();
     accessControl.getAuditLog().close();
   }

@@ -90,7 +90,9 @@ class OutboxApiTest extends ApiFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "cancelled-entry-stays-at-peers", message = "contact of the cancelled entry")
+  @ExpectedFailure(
+      bug = "cancelled-entry-stays-at-peers",
+      message = "contact of the cancelled entry")
   void cancelledEntryOfAKnownIdEndsItsContactAtPeers() throws Exception {
     try (FakePost peer = new FakePost()) {
       peer.state = PostStatus.State.CUT_OFF;

@@ -262,7 +262,8 @@ class CotDecoderTest {
 
   @Test
   void cancellationOfAnAlertThatWasRaisedUnderSuchAUidLeavesTheShorterId() {
-    sink.decodeAt(0, createEvent("u-breach", "b-a-g", ""), createEvent("u-breach", "b-a-o-can", ""));
+    sink.decodeAt(
+        0, createEvent("u-breach", "b-a-g", ""), createEvent("u-breach", "b-a-o-can", ""));
 
     assertThat(sink.others).containsExactly("withdraw u-breach");
   }

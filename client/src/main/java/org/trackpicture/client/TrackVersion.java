@@ -1,0 +1,17 @@
+package org.trackpicture.client;
+
+/**
+ * A version from a post's track history.
+ *
+ * @param shownAt when the post first showed it, in Unix milliseconds
+ * @param dropped whether it ended the track; {@code expired} says that no request caused that
+ * @param compacted whether the post has no record of the version before it
+ * @param afterGap whether the post already showed it when it resumed recording at {@code shownAt}
+ */
+public record TrackVersion(
+    Track track,
+    long shownAt,
+    boolean dropped,
+    boolean expired,
+    boolean compacted,
+    boolean afterGap) {}

@@ -1,0 +1,146 @@
+package org.trackpicture.server.archive;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.server.fanout.PictureRecorder;
+import org.trackpicture.server.fanout.Step;
+
+/**
+ * Passes what the post shows from the fan-out thread to the archive's, and divides it into
+ * segments. When it is full, recording stops until the writer has caught up. Thread-safe.
+ */
+final class RecordingQueue implements PictureRecorder {
+  /** Bounds the work of reading the picture at a time. */
+  static final int SEGMENT_STEP_COUNT = 2_000_000;
+
+  static final long SEGMENT_MILLIS = 600_000;
+
+  /** Ten seconds of a brigade's load. */
+  static final int MAX_QUEUED_STEP_COUNT = 200_000;
+
+  /** A longer interval between cycles is a pause of the process or a step of cluster time. */
+  private static final long MAX_CYCLE_MILLIS = 10_000;
+
+  /** Bounds the share of the first picture in a segment of very many tracks. */
+  private static final int MIN_STEPS_PER_TRACK = 20;
+
+  /** The steps of {@code period}. A batch with a {@code picture} starts a segment with it. */
+  record Batch(@Nullable List<TrackState> picture, List<ShownState> steps, Period period) {}
+
+  private final List<Batch> closedBatches = new ArrayList<>();
+  private @Nullable List<TrackState> picture;
+  private List<ShownState> steps = new ArrayList<>();
+  private boolean isRecording;
+  private boolean mayStart;
+  private int queuedStepCount;
+  private long remainingStepCount;
+  private long segmentSinceMillis;
+  private long batchSinceMillis;
+  private long lastMillis;
+
+  @Override
+  public synchronized void onSteps(List<Step> newSteps, long nowMillis) {
+    if (queuedStepCount + newSteps.size() > MAX_QUEUED_STEP_COUNT) {
+      stopRecording();
+    }
+    if (advanceTime(nowMillis)) {
+      for (Step step : newSteps) {
+        TrackState previous = step.previous();
+        // No stream shows the tombstone of a track that is not live.
+        if (!step.track().dropped() || (previous != null && !previous.dropped())) {
+          steps.add(new ShownState(step.track(), lastMillis));
+        }
+      }
+      queuedStepCount += newSteps.size();
+      remainingStepCount -= newSteps.size();
+    }
+  }
+
+  @Override
+  public synchronized void onCycleEnd(
+      long nowMillis, boolean isRecovering, Supplier<List<TrackState>> liveTracks) {
+    if (isRecovering) {
+      stopRecording();
+    }
+    if (advanceTime(nowMillis)) {
+      if (remainingStepCount > 0 && lastMillis - segmentSinceMillis < SEGMENT_MILLIS) {
+        return;
+      }
+      boolean hasWriterCaughtUp = closedBatches.isEmpty() && picture == null;
+      stopRecording();
+      mayStart = hasWriterCaughtUp;
+    } else {
+      lastMillis = nowMillis;
+    }
+    if (mayStart && !isRecovering) {
+      picture = liveTracks.get();
+      remainingStepCount =
+          Math.max(SEGMENT_STEP_COUNT, (long) MIN_STEPS_PER_TRACK * picture.size());
+      segmentSinceMillis = lastMillis;
+      batchSinceMillis = lastMillis;
+      isRecording = true;
+      mayStart = false;
+    }
+  }
+
+  /** Returns everything up to the last cycle. */
+  synchronized List<Batch> takeBatches() {
+    if (isRecording && (picture != null || !steps.isEmpty() || lastMillis > batchSinceMillis)) {
+      closeBatch();
+    }
+    List<Batch> batches = List.copyOf(closedBatches);
+    closedBatches.clear();
+    queuedStepCount = 0;
+    return batches;
+  }
+
+  /** Lets the next cycle start a segment, if none is open. */
+  synchronized void allowStart() {
+    mayStart = !isRecording;
+  }
+
+  /** Discards the steps that follow a failed write, since no reader could decode them. */
+  synchronized void abortSegment() {
+    stopRecording();
+    mayStart = false;
+    closedBatches.clear();
+    queuedStepCount = 0;
+  }
+
+  /** Returns whether the next batch, if any, will start a segment. */
+  synchronized boolean isIdle() {
+    return !isRecording && closedBatches.isEmpty();
+  }
+
+  synchronized boolean isRecording() {
+    return isRecording;
+  }
+
+  /** Returns whether recording continues. A small step back of cluster time is ignored. */
+  private boolean advanceTime(long nowMillis) {
+    if (Math.abs(nowMillis - lastMillis) > MAX_CYCLE_MILLIS) {
+      stopRecording();
+    }
+    if (isRecording) {
+      lastMillis = Math.max(lastMillis, nowMillis);
+    }
+    return isRecording;
+  }
+
+  private void stopRecording() {
+    if (isRecording) {
+      closeBatch();
+      isRecording = false;
+    }
+  }
+
+  private void closeBatch() {
+    closedBatches.add(new Batch(picture, steps, new Period(batchSinceMillis, lastMillis)));
+    picture = null;
+    steps = new ArrayList<>();
+    batchSinceMillis = lastMillis;
+  }
+}

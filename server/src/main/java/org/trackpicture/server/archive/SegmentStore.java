@@ -1,0 +1,136 @@
+package org.trackpicture.server.archive;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.server.config.SecretFiles;
+
+/**
+ * The segment files, numbered in the order of writing, and their limits. Nothing is synced, so that
+ * the log never waits for this data. Only the archive's thread changes files.
+ */
+final class SegmentStore {
+  /** The number in the suffix is the format's. */
+  private static final String SUFFIX = ".segment1";
+
+  private final Path directory;
+  private final ArchiveSettings settings;
+  private final NavigableMap<Path, Segment> segmentsByFile = new ConcurrentSkipListMap<>();
+  private long nextFileNumber;
+  private @Nullable Segment openSegment;
+
+  SegmentStore(Path directory, ArchiveSettings settings) {
+    this.directory = directory;
+    this.settings = settings;
+  }
+
+  /** Finds the segments of earlier processes, and deletes the files without a whole chunk. */
+  void loadSegments() throws IOException {
+    SecretFiles.createDirectory(directory);
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.toList()) {
+        String name = String.valueOf(file.getFileName());
+        if (name.matches("[0-9]{12}\\" + SUFFIX)) {
+          nextFileNumber = Math.max(nextFileNumber, Long.parseLong(name.replace(SUFFIX, "")) + 1);
+          Segment segment = SegmentReader.inspectFile(file);
+          if (segment == null) {
+            Files.delete(file);
+          } else {
+            segmentsByFile.put(file, segment);
+          }
+        }
+      }
+    }
+    deleteSegments(0);
+  }
+
+  /** Returns the segments in the order of writing. */
+  List<Segment> getSegments() {
+    return List.copyOf(segmentsByFile.values());
+  }
+
+  long getByteCount() {
+    return segmentsByFile.values().stream().mapToLong(Segment::byteCount).sum();
+  }
+
+  /** Ends the open segment, so that the next chunk starts a file. */
+  void endSegment() {
+    openSegment = null;
+  }
+
+  /** After an exception, the caller must end the segment. */
+  void appendChunk(ByteBuffer chunk, Period period) throws IOException {
+    reserveSpace(chunk.remaining());
+    Segment segment = openSegment;
+    if (segment == null) {
+      SecretFiles.createDirectory(directory);
+      String name = String.format(Locale.ROOT, "%012d%s", nextFileNumber++, SUFFIX);
+      segment = new Segment(Files.createFile(directory.resolve(name)), period, 0);
+    }
+    try (FileChannel channel = FileChannel.open(segment.file(), StandardOpenOption.APPEND)) {
+      while (chunk.hasRemaining()) {
+        channel.write(chunk);
+      }
+    } catch (IOException exception) {
+      if (segment.byteCount() == 0) {
+        Files.deleteIfExists(segment.file());
+      }
+      throw exception;
+    }
+    openSegment =
+        new Segment(
+            segment.file(),
+            new Period(segment.period().sinceMillis(), period.untilMillis()),
+            segment.byteCount() + chunk.limit());
+    segmentsByFile.put(segment.file(), openSegment);
+  }
+
+  /** Deletes old segments as far as necessary, or throws if {@code byteCount} still do not fit. */
+  void reserveSpace(long byteCount) throws IOException {
+    if (!deleteSegments(byteCount)) {
+      throw new IOException(
+          "the next "
+              + byteCount
+              + " bytes exceed history_max_mib, or leave less than "
+              + (settings.reservedBytes() >> 20)
+              + " MiB free for the log");
+    }
+  }
+
+  /**
+   * Returns whether {@code neededBytes} fit. Retention counts recorded time, so that a wrong clock
+   * deletes nothing.
+   */
+  private boolean deleteSegments(long neededBytes) throws IOException {
+    long excessBytes =
+        neededBytes
+            + Math.max(
+                getByteCount() - settings.maxBytes(),
+                settings.reservedBytes() - directory.toFile().getUsableSpace());
+    long excessMillis =
+        segmentsByFile.values().stream().mapToLong(Segment::getDurationMillis).sum()
+            - settings.retentionMillis();
+    for (Map.Entry<Path, Segment> entry : segmentsByFile.entrySet()) {
+      Segment oldest = entry.getValue();
+      if (oldest.equals(openSegment)
+          || (excessBytes <= 0 && excessMillis < oldest.getDurationMillis())) {
+        break;
+      }
+      Files.deleteIfExists(oldest.file());
+      segmentsByFile.remove(oldest.file());
+      excessBytes -= oldest.byteCount();
+      excessMillis -= oldest.getDurationMillis();
+    }
+    return excessBytes <= 0;
+  }
+}

@@ -1,0 +1,121 @@
+package org.trackpicture.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.server.fanout.FakePost;
+
+class HistoryApiTest extends ApiFixture {
+  private static final long START_MILLIS = FakePost.NOW_MILLIS;
+
+  @BeforeEach
+  void waitForRecording() {
+    FakePost.waitUntil(archive::isRecording);
+  }
+
+  @Test
+  void pictureAtATimeEqualsWhatAStreamShowedThen() throws Exception {
+    Random random = new Random(1);
+    Map<String, JsonNode> shownById = new HashMap<>();
+    Map<Long, List<JsonNode>> picturesByTime = new TreeMap<>();
+    try (MessageStream stream = openStream("")) {
+      assertThat(stream.readMessage().get("type").asText()).isEqualTo("synced");
+      for (int step = 0; step < 80; step++) {
+        advanceTime(200);
+        String id = "t" + random.nextInt(6);
+        switch (shownById.containsKey(id) ? random.nextInt(6) : 5) {
+          case 0 -> sendRequest("DELETE", "/v1/tracks/" + id, "");
+          case 1 -> sendRequest("PATCH", "/v1/tracks/" + id, "{\"label\":\"L" + step + "\"}");
+          case 2 -> submitReport(id, "\"cot_type\":\"b-a-o-tbl\"");
+          default -> submitReport(id, "\"alt_m\":" + 10 * step);
+        }
+        ObjectNode message = (ObjectNode) stream.readMessage();
+        if (message.get("type").asText().equals("drop")) {
+          shownById.remove(id);
+        } else {
+          shownById.put(
+              id,
+              message.remove(List.of("type", "previous_version", "shard", "compacted", "age_ms")));
+        }
+        picturesByTime.put(post.nowMillis, List.copyOf(shownById.values()));
+      }
+    }
+    restartServer();
+    FakePost.waitUntil(archive::isRecording);
+
+    for (Map.Entry<Long, List<JsonNode>> picture : picturesByTime.entrySet()) {
+      List<JsonNode> tracks = sendGet("/v1/tracks?at=" + picture.getKey()).lines();
+      tracks.forEach(track -> ((ObjectNode) track).remove("age_ms"));
+      assertThat(tracks).containsExactlyInAnyOrderElementsOf(picture.getValue());
+    }
+  }
+
+  @Test
+  void historyHasEveryVersionOfATrackUpToTheLastSave() throws Exception {
+    advanceTime(1_000);
+    submitReport("k/1", "\"label\":\"FIRST\"");
+    submitReport("other", "\"affiliation\":\"hostile\"");
+    advanceTime(1_000);
+    sendRequest("PATCH", "/v1/tracks/k/1", "{\"label\":\"AMENDED\"}");
+    advanceTime(1_000);
+    sendRequest("DELETE", "/v1/tracks/k/1", "");
+    token = "secret-viewer";
+
+    Response response = sendGet("/v1/history/k/1");
+    assertThat(response.lines())
+        .map(
+            line ->
+                "%s %s %d %b"
+                    .formatted(
+                        line.get("version"),
+                        line.get("label").asText(),
+                        line.get("shown_at").asLong() - START_MILLIS,
+                        line.has("dropped")))
+        .containsExactly("1 FIRST 1000 false", "2 AMENDED 2000 false", "3 AMENDED 3000 true");
+    assertThat(response.headers().firstValue("Trackpicture-History-Gaps"))
+        .contains("0-" + (START_MILLIS - 1));
+    String second = Instant.ofEpochMilli(START_MILLIS + 2_000).toString();
+    response = sendGet("/v1/history/k/1?since=" + second + "&until=" + second);
+    assertThat(response.lines()).containsExactly(sendGet("/v1/history").lines().get(2));
+    assertThat(response.headers().firstValue("Trackpicture-History-Gaps")).isEmpty();
+    assertThat(sendGet("/v1/history?affiliation=hostile").lines())
+        .map(line -> line.get("track_id").asText())
+        .containsExactly("other");
+    assertThat(sendGet("/v1/tracks?id_prefix=k&at=" + second, "Accept", "text/csv").text())
+        .contains("AMENDED")
+        .doesNotContain("other");
+    assertThat(sendGet("/v1/history/unknown").text()).isEmpty();
+  }
+
+  @Test
+  void invalidAndUnrecordedTimesAndMissingPermissionsAreRefused() throws Exception {
+    assertThat(sendGet("/v1/tracks?at=" + (START_MILLIS - 1)).status()).isEqualTo(404);
+    assertThat(sendGet("/v1/tracks?at=" + (START_MILLIS + 600_000)).status()).isEqualTo(400);
+    assertThat(sendGet("/v1/tracks?at=noon").text()).contains("noon", "Unix milliseconds");
+    assertThat(sendGet("/v1/history/a?since=2&until=1").status()).isEqualTo(400);
+    assertThat(sendGet("/v1/history/a?since=" + (START_MILLIS + 600_000)).text()).isEmpty();
+    token = "secret-sensor";
+    assertThat(sendGet("/v1/history/a").status()).isEqualTo(403);
+    assertThat(sendGet("/v1/history").status()).isEqualTo(403);
+  }
+
+  private void submitReport(String trackId, String members) throws Exception {
+    submitReports(formatReport(trackId, START_MILLIS - post.nowMillis, 18, members));
+  }
+
+  /** The lookups separate the fan-out's cycles at the old time from those at the new one. */
+  private void advanceTime(long durationMillis) throws InterruptedException {
+    post.fanOut.findTrack("", false).join();
+    post.advanceTime(durationMillis);
+    post.fanOut.findTrack("", false).join();
+  }
+}
