@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
@@ -120,8 +119,7 @@ final class SegmentStore {
     long excessMillis =
         segmentsByFile.values().stream().mapToLong(Segment::getDurationMillis).sum()
             - settings.retentionMillis();
-    for (Map.Entry<Path, Segment> entry : segmentsByFile.entrySet()) {
-      Segment oldest = entry.getValue();
+    for (Segment oldest : getSegments()) {
       if (oldest.equals(openSegment)
           || (excessBytes <= 0 && excessMillis < oldest.getDurationMillis())) {
         break;
