@@ -23,6 +23,8 @@ public final class ArchiveReader {
   /** Receives versions, oldest first. */
   public interface VersionHandler {
     /**
+     * Receives one version.
+     *
      * @param isAfterGap whether the version was first shown at an unknown earlier time, at which
      *     the post was not recording
      */

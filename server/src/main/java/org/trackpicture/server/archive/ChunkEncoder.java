@@ -17,7 +17,7 @@ final class ChunkEncoder {
   static final int MAX_EXACT_STATE_COUNT = 4_000;
 
   /** Each bucket takes 0.1 MB of heap. journal/track-history.md has the trade-off with reads. */
-  private static final int MAX_BUCKET_COUNT = 512;
+  private static final int MAX_BUCKET_COUNT = 256;
 
   private static final int MIN_BUCKET_COUNT = 16;
   private static final int TRACKS_PER_BUCKET = 100;
