@@ -8,7 +8,7 @@ take 4 bytes per update and 0.03 core. The code says "archive", because "history
 
 The codec is stateful, so a reader decodes from the start of a stream. One stream would need half a minute for one track's hour.
 
-- **Segments** bound the picture's read. Each file starts with the whole picture, and ends after 2 million updates or 10 minutes.
+- **Segments** bound the picture's read. Each file starts with the whole picture, and ends after 25 updates per track or 10 minutes.
   The picture is a copy of the fan-out's, so the same step ends every gap, whatever caused it.
 - **Buckets** bound a track's read. A hash of the id selects one of the segment's codec streams.
 - **Chunks** bound the loss at a kill. Each second appends one frame per bucket, with an index and checksums. Nothing is synced, because

@@ -18,8 +18,7 @@ record ChunkHeader(Period period, int bucketCount, int stepMillis, int indexByte
   static final int BYTES = 2 * Long.BYTES + 4 * Integer.BYTES + CHECKSUM_BYTES;
 
   static int getBucket(String trackId, int bucketCount) {
-    return (int)
-        ((Hashes.mixBits(trackId.hashCode()) >>> Integer.SIZE) * bucketCount >>> Integer.SIZE);
+    return Math.floorMod(Hashes.mixBits(trackId.hashCode()), bucketCount);
   }
 
   static int getTimeBitCount(Period period, int stepMillis) {

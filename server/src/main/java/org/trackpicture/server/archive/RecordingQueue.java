@@ -13,9 +13,6 @@ import org.trackpicture.server.fanout.Step;
  * segments. When it is full, recording stops until the writer has caught up. Thread-safe.
  */
 final class RecordingQueue implements PictureRecorder {
-  /** Bounds the work of reading the picture at a time. */
-  static final int SEGMENT_STEP_COUNT = 2_000_000;
-
   static final long SEGMENT_MILLIS = 600_000;
 
   /** Ten seconds of a brigade's load. */
@@ -24,8 +21,12 @@ final class RecordingQueue implements PictureRecorder {
   /** A longer interval between cycles is a pause of the process or a step of cluster time. */
   private static final long MAX_CYCLE_MILLIS = 10_000;
 
-  /** Bounds the share of the first picture in a segment of very many tracks. */
-  private static final int MIN_STEPS_PER_TRACK = 20;
+  /**
+   * A longer segment spends fewer bytes on its first picture, and makes reading a picture slower.
+   */
+  private static final long STEPS_PER_TRACK = 25;
+
+  private static final int MIN_TRACK_COUNT = 10_000;
 
   /** The steps of {@code period}. A batch with a {@code picture} starts a segment with it. */
   record Batch(@Nullable List<TrackState> picture, List<ShownState> steps, Period period) {}
@@ -77,8 +78,7 @@ final class RecordingQueue implements PictureRecorder {
     }
     if (mayStart && !isRecovering) {
       picture = liveTracks.get();
-      remainingStepCount =
-          Math.max(SEGMENT_STEP_COUNT, (long) MIN_STEPS_PER_TRACK * picture.size());
+      remainingStepCount = STEPS_PER_TRACK * Math.max(MIN_TRACK_COUNT, picture.size());
       segmentSinceMillis = lastMillis;
       batchSinceMillis = lastMillis;
       isRecording = true;

@@ -86,9 +86,7 @@ final class SegmentReader implements Closeable {
         (decoder, timeBytes, frame) -> {
           tracks.clear();
           decoder.decodeFrame(frame, (slot, track) -> tracks.add(track));
-          if (tracks.stream().anyMatch(this::isSelected)) {
-            addStates(header, tracks, BitSet.valueOf(timeBytes), states);
-          }
+          addStates(header, tracks, BitSet.valueOf(timeBytes), states);
         });
     states.sort(Comparator.comparingLong(ShownState::shownAtMillis));
     return states;
@@ -118,19 +116,30 @@ final class SegmentReader implements Closeable {
 
   private void addStates(
       ChunkHeader header, List<TrackState> tracks, BitSet timeBits, List<ShownState> states) {
-    tracks.sort(ShownState.TIME_INDEX_ORDER);
-    int bitCount = ChunkHeader.getTimeBitCount(header.period(), header.stepMillis());
-    for (int index = 0; index < tracks.size(); index++) {
-      if (isSelected(tracks.get(index))) {
-        long stepCount = 0;
-        for (int bit = 0; bit < bitCount; bit++) {
-          stepCount |= timeBits.get(index * bitCount + bit) ? 1L << bit : 0;
+    int timeIndex = 0;
+    List<TrackState> selected = tracks;
+    if (trackId == null) {
+      tracks.sort(ShownState.TIME_INDEX_ORDER);
+    } else {
+      // Counting the states before one track is cheaper than the sort.
+      selected = new ArrayList<>();
+      for (TrackState track : tracks) {
+        int order = ShownState.compareIds(track.id(), trackId);
+        timeIndex += order < 0 ? 1 : 0;
+        if (order == 0) {
+          selected.add(track);
         }
-        states.add(
-            new ShownState(
-                tracks.get(index),
-                header.period().untilMillis() - stepCount * header.stepMillis()));
       }
+    }
+    int bitCount = ChunkHeader.getTimeBitCount(header.period(), header.stepMillis());
+    for (TrackState track : selected) {
+      long stepCount = 0;
+      for (int bit = 0; bit < bitCount; bit++) {
+        stepCount |= timeBits.get(timeIndex * bitCount + bit) ? 1L << bit : 0;
+      }
+      timeIndex++;
+      states.add(
+          new ShownState(track, header.period().untilMillis() - stepCount * header.stepMillis()));
     }
   }
 

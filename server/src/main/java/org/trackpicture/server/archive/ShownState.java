@@ -10,8 +10,10 @@ public record ShownState(TrackState track, long shownAtMillis) {
    * writer and the reader both apply a stable sort.
    */
   static final Comparator<TrackState> TIME_INDEX_ORDER =
-      (first, second) -> {
-        int order = Integer.compare(first.id().hashCode(), second.id().hashCode());
-        return order != 0 ? order : first.id().compareTo(second.id());
-      };
+      (first, second) -> compareIds(first.id(), second.id());
+
+  static int compareIds(String firstId, String secondId) {
+    int order = Integer.compare(firstId.hashCode(), secondId.hashCode());
+    return order != 0 ? order : firstId.compareTo(secondId);
+  }
 }
