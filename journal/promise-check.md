@@ -72,14 +72,15 @@ without its option.
 
 ### Review of changed tests
 
-Every deleted or changed assertion up to `7f4486fc` was read. Most follow a rule that the design changed.
+Every deleted or changed assertion up to `f5c55ebf` was read. Most follow a rule that the design changed.
 
 | Objection | Outcome |
 | --- | --- |
 | The property test lost its histories with requests 0.1 s and 1 ms apart. | Restored |
 | `TimeUnitOrderTest` changed an input to keep its result, and `ClusterChangesTest` accepted any refusal. | Corrected |
 | Two console tests had no successor. | One had been renamed, and one waited for the tombstone of an unknown id. |
-| With groups, `RadioPartitionTest` allows 4 s for 3.5, `PlacementTest` 60 s for 40, and `LagLimitTest` 15 s for 10. | Costs of the second standby, which the design does not state |
+| With groups, `RadioPartitionTest` allows 4 s for 3.5, `PlacementTest` 60 s for 40, and `LagLimitTest` 15 s for 10. | `PlacementTest` and `LagLimitTest` keep the earlier limits with one standby. The wider ones are costs of the second. |
+| `DegradedLinksTest` allows 12 s for 10 with two standbys, and the new `BearerTest` a late lag of 3 s for 2. | The same cost |
 | Two passing tests of the 5 s became expected failures, and 22 classes run only with pairs. | See [replica groups](replica-groups.md). |
 
 Not checked: brigade scale, a power loss that drops unsynced writes, WebSocket clients in the record, and federation and merges, which do not exist.
