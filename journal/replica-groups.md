@@ -39,6 +39,19 @@ once all hold it, and a post is named only once it holds the log. Any member can
   [radio standby](bug-radio-standby-after-loss.md) miss the bound by more than before.
 - A second standby whose link cannot carry the logs lags by 10.8 s before it gets compacted streams, against under 10 s as a follower.
 
+`lab simulate-scenario --scale 0.03`, one seed each, with `standby_count` 1 and 2. At that load, notices are much of the traffic.
+
+| Scenario | Submit to shown, p50 | p99 | Longest stall | Failed reports | Busiest satellite uplink |
+| --- | --- | --- | --- | --- | --- |
+| `brigade` | 666, 676 ms | 1.03, 1.03 s | 2.3, 2.5 s | 0.03, 0.03% | 4.6, 7.0% |
+| `double-loss` | 663, 699 ms | 1.77, 1.85 s | 6.0, 3.7 s | 0, 0 | 13, 16% |
+| `area-jamming` | 687, 731 ms | 42, 2.3 s | 60, 6.9 s | 4.5, 2.9% | 12, 16% |
+
+**Open:** with two standbys, `area-jamming` fails its check. Two shards stalled for 6.0 and 6.9 s when the jammer moved, and the checker lists false
+takeovers. Neither was traced, and no test shows them.
+
+`core/ownership` is not smaller: about 6,270 lines, against 6,208 before.
+
 ## Planted bugs
 
 Eleven patches in `lab/planted-bugs` break one rule each, and seeds or `ReplicaGroupTest` find them. Two more were not found in 120 seeds, and are
