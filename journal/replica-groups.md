@@ -48,7 +48,7 @@ once all hold it, and a post is named only once it holds the log. Any member can
 | `area-jamming` | 687, 731 ms | 42, 2.3 s | 60, 6.9 s | 4.5, 2.9% | 12, 16% |
 
 **Open:** with two standbys, `area-jamming` fails its check. Two shards stalled for 6.0 and 6.9 s when the jammer moved, and the checker lists false
-takeovers. Neither was traced, and no test shows them.
+takeovers ([details](bug-area-jamming-stalls.md)).
 
 `core/ownership` is not smaller: about 6,270 lines, against 6,208 before.
 

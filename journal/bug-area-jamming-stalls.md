@@ -1,0 +1,18 @@
+# A radio's shards stall when it loses both standbys
+
+Found by `lab simulate-scenario scenarios/area-jamming.toml --scale 0.03` with [replica groups](replica-groups.md). Open.
+
+**How it shows.** The check fails with two stalls of 6.0 and 6.9 s on the majority's side. No update is lost, and no track goes back.
+At 212.3 s the jammer moves to both standbys of the radio `finch`, which owns shards 74 and 75. The radio is then the only member.
+
+| Time after the fault | Grant |
+| --- | --- |
+| 4.1 s | The radio, with `heron` as its standby. The jammer has just left `heron`. |
+| 5.5 s | `heron` takes both shards over, although the radio is healthy. |
+
+The checker also lists nine false takeovers at other times of that run. In each, a standby replaces a healthy radio owner.
+
+**Cause.** Not traced beyond these grants.
+
+**Test.** `AreaJammingTest.jammerMovesToBothStandbysOfARadio` makes such a move among 11 posts, and measures 5.8 s. It uses seed 2,
+because seeds 1 and 3 stay within the bound, at 4.1 and 3.9 s. No test shows the nine false takeovers.
