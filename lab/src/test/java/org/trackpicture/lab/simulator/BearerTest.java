@@ -84,6 +84,14 @@ class BearerTest {
     assertThat(measureMaxWatchedLagMillis(6_000)).as("lag in ms").isLessThan(3_000);
   }
 
+  @Test
+  @ExpectedFailure(bug = "slow-bearer-failover", message = "lag in ms")
+  void watchedTracksAreCurrentFourSecondsAfterAJam() {
+    jamUnderLoad();
+    submitReportsForMillis(4_000);
+    assertThat(measureMaxWatchedLagMillis(3_000)).as("lag in ms").isLessThan(2_000);
+  }
+
   private void jamUnderLoad() {
     addBearers(LinkClass.RADIO, "");
     // The reports bypass the simulator's record of submissions, which these invariants need.
