@@ -246,7 +246,9 @@ public final class Sequencer {
     }
     facts = FactLimits.limitFacts(facts, settings);
     TrackView view = TrackView.computeView(facts, settings);
-    if (held != null && held.dropped() && !(view.isLive() && hasReturned(held, heldFacts, facts))) {
+    if (held != null
+        && held.dropped()
+        && !(view.isLive() && hasReturned(request, held, heldFacts, facts))) {
       if (held.isExpired() && request instanceof Request.Report) {
         return VersionWriter.createSuperseded(held);
       }
@@ -276,8 +278,12 @@ public final class Sequencer {
     return versions.writeFacts(held, contents, facts, nowMillis);
   }
 
-  /** Admission raises the drop time of an expired track that returns. */
-  private static boolean hasReturned(TrackState tombstone, TrackFacts heldFacts, TrackFacts facts) {
+  /** Admission raises the drop time of an expired track that returns. No removal revives one. */
+  private static boolean hasReturned(
+      Request request, TrackState tombstone, TrackFacts heldFacts, TrackFacts facts) {
+    if (request instanceof Request.Drop || request instanceof Request.Withdrawal) {
+      return !tombstone.isExpired();
+    }
     return !tombstone.isExpired()
         || facts.getDroppedAtMillis(Scope.OWN) >= heldFacts.getLastReportMillis()
         || !Objects.equals(facts.position(), heldFacts.position());
