@@ -20,7 +20,7 @@ code the new ones.
 These admission rules are outside the join, and the property tests avoid them:
 
 - Positions: plausibility, coarse and undated reports, the [reporting source](reporting-source.md) and rounding. A report that leaves a
-  tombstone dropped keeps no position, so an older alert that then revives the track shows its own.
+  tombstone dropped keeps no position, so an older alert that then revives the track shows its own ([open bug](bug-tombstone-forgets-position.md)).
 - A gateway's echo, expiry and the return of an expired id, and the limits on sources, events and tracks.
 - A drop or a stale mark also covers saved reports that another clock dates up to 5 s later. Names have no such tolerance.
 - A drop is discarded if it would remove a track that was amended later. A dropped or unknown track cannot be amended or named.
@@ -28,6 +28,13 @@ These admission rules are outside the join, and the property tests avoid them:
 - A first or unchanged report counts from the start of its time unit.
 - A name that a feed has cached from before a drop is renewed for the returning track.
 - A manual entry that cannot move a tombstone is discarded.
+
+## A withdrawal by another source
+
+A withdrawal from a source that raised nothing ends every earlier alert of its track, unmarked. Marking those as `order_uncertain` would err
+toward showing an emergency, but was rejected. `PUT /v1/withdrawals/{id}` is documented to cancel an alert, and a device's cancellation often
+arrives through another feed or from another address than its alert, which makes it another source. Each such alert would need an operator.
+The cost is that a sensor that only means to mark a shared id as stale also ends its alert.
 
 ## Replication
 

@@ -2,6 +2,7 @@ package org.trackpicture.core.ownership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,6 +13,7 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Copies and echoes of a device's alerts and cancellations, each through another feed. */
 class AlertCopiesTest extends SequencedTrack {
@@ -205,6 +207,42 @@ class AlertCopiesTest extends SequencedTrack {
     submitRequest(createEntry(3));
     assertThat(submitRequest(receiveAt(4, createAlert(2, SENSOR))))
         .isInstanceOf(Result.Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stale mark", "sensor's drop", "operator's drop"})
+  void removalThatLeavesAnExpiredAlertDoesNotReviveIt(String removal) {
+    submitRequest(
+        createReport(
+            500,
+            SENSOR,
+            new Description(null, null, null, "b-a-o-tbl"),
+            Quality.NONE.withValidity(1)));
+    expireTracksAt(2_301);
+    assertThat(getState().isExpired()).isTrue();
+    Request request =
+        removal.equals("operator's drop")
+            ? new Request.Drop(ID, 1, createOrigin(2_301), 0, Set.of())
+            : createWithdrawal(499, SENSOR, removal.equals("sensor's drop"));
+
+    assertThat(submitRequest(request)).isInstanceOf(Result.Superseded.class);
+    assertThat(getState().dropped()).isTrue();
+    assertThat(submitEvent(createAlert(2_302, SENSOR))).as("a later alert").isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "tombstone-forgets-position", message = "position after the revival")
+  void lateAlertRevivesADroppedTrackAtItsLatestPosition() {
+    submitRequest(createReport(1));
+    submitRequest(new Request.Drop(ID, 1, createOrigin(40), 0, Set.of()));
+    Request.Report latest = createReport(30);
+    assertThat(submitRequest(latest)).isInstanceOf(Result.Superseded.class);
+
+    assertUncertain(submitEvent(createAlert(10, SENSOR)));
+
+    assertThat(getState().observation())
+        .as("position after the revival")
+        .isEqualTo(latest.observation());
   }
 
   private void assertUncertain(boolean hasAlert) {

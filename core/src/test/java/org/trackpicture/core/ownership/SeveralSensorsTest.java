@@ -13,6 +13,7 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Sensors with a bias report one object that moves north, under one id. */
 class SeveralSensorsTest {
@@ -68,6 +69,23 @@ class SeveralSensorsTest {
 
     assertThat(track.getAttributes().source()).isEqualTo("lagging");
     assertThat(figures.maxAgeDeciseconds() * 100L).isLessThan(Domain.AIR.getStaleAfterMillis());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "handover-steps-back", message = "step in metres")
+  void handoverWithoutAStatedCourseDoesNotStepBack() {
+    SequencedTrack track = new SequencedTrack();
+    for (int seconds = 0; seconds < 10; seconds++) {
+      reportWithoutCourse(track, "leading", seconds, 100);
+    }
+    TrackState before = track.getState();
+    assertThat(before.attributes().source()).isEqualTo("leading");
+
+    reportWithoutCourse(track, "lagging", 11.5, -100);
+
+    assertThat(getMetres(track.getState()) - getMetres(before))
+        .as("step in metres")
+        .isNotNegative();
   }
 
   @Test
@@ -172,6 +190,24 @@ class SeveralSensorsTest {
       }
     }
     return new Figures(stepCount, backwardStepCount, errorSum / sampleCount, maxAge);
+  }
+
+  /** Reports a vehicle that moves at 20 m/s. */
+  private static void reportWithoutCourse(
+      SequencedTrack track, String source, double seconds, double biasMetres) {
+    track.submitRequest(
+        new Request.Report(
+            SequencedTrack.ID,
+            Precision.STANDARD.roundObservation(
+                SequencedTrack.toMillis(seconds),
+                54 + (20 * seconds + biasMetres) / METRES_PER_DEGREE,
+                18,
+                Double.NaN,
+                Double.NaN,
+                Double.NaN),
+            source,
+            new Description(Domain.LAND, null, null, null),
+            Quality.NONE));
   }
 
   private static double getMetres(TrackState state) {
