@@ -15,6 +15,9 @@ final class PeerClocks {
   /** An exchange counts as 1 ms longer after each such time, which exceeds any clock's drift. */
   private static final int AGING_MILLIS = 1_000;
 
+  /** Truncation and drift can make a short round trip negative, but not less than this. */
+  private static final int MIN_ROUND_TRIP_MILLIS = -20;
+
   /**
    * One measurement of the offset, which is correct if both directions took equally long.
    *
@@ -37,9 +40,16 @@ final class PeerClocks {
     isExchangeCurrent = false;
   }
 
-  /** {@code mayHaveWaited} is true if the datagram can have waited in this post's host. */
-  void recordExchange(
-      short timestamp, long roundTripMillis, boolean mayHaveWaited, long nowMillis) {
+  /**
+   * @param measuredMillis the round trip. It is negative if this post's monotonic clock has stopped
+   *     during the exchange, and the previous one then replaces it.
+   * @param mayHaveWaited whether the datagram can have waited in this post's host
+   */
+  void recordExchange(short timestamp, long measuredMillis, boolean mayHaveWaited, long nowMillis) {
+    long roundTripMillis =
+        measuredMillis < MIN_ROUND_TRIP_MILLIS && exchange != null
+            ? exchange.roundTripMillis
+            : Math.max(0, measuredMillis);
     short offsetMillis = (short) (timestamp - nowMillis + roundTripMillis / 2);
     if (exchange != null) {
       long heldMillis = exchange.roundTripMillis + (nowMillis - exchange.atMillis) / AGING_MILLIS;

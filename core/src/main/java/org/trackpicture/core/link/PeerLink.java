@@ -314,9 +314,8 @@ final class PeerLink {
     if (acknowledgement != null && !mayBeStale) {
       long echoedMillis = peer.path.applyFeedback(acknowledgement.feedback(), nowMillis);
       if (echoedMillis != 0) {
-        long roundTripMillis =
-            Math.max(0, nowMillis - echoedMillis - acknowledgement.feedback().holdMillis());
-        peer.progress.recordRoundTrip(roundTripMillis, nowMillis);
+        long roundTripMillis = nowMillis - echoedMillis - acknowledgement.feedback().holdMillis();
+        peer.progress.recordRoundTrip(Math.max(0, roundTripMillis), nowMillis);
         peer.clocks.recordExchange(
             datagram.timestamp(),
             roundTripMillis,
