@@ -100,7 +100,7 @@ a watched lag of 0.7 to 0.8 s while they had lacked an update for over 7 s.
 
 ## The redesign on real posts
 
-One run each, with 24 posts and the agent on 16 cores, beside another lab. `docs/performance.md` has the rest. Violations are all
+One run each, with 24 posts and the agent on 16 cores, beside another lab. `journal/figures-before-0.4.0.md` has the rest. Violations are all
 `SHARD_STALLED` in the warm-up. The histories were not kept.
 
 | Scenario | Commit; seed | Violations; false takeovers | Submit-to-shown p99: satellite; radio, s | Refused | Cores; MiB |

@@ -1,7 +1,7 @@
 # A fair Kafka to compare with
 
 The comparison is worth something only if Kafka is set up well. `kafka-benchmark/run` gives it the lab's links, load and
-faults. The results are in `docs/performance.md`; this file records how the settings were chosen.
+faults. The results are in `journal/figures-before-0.4.0.md`; this file records how the settings were chosen.
 
 ## Tuning runs
 

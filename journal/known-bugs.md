@@ -28,7 +28,7 @@ Each linked file names the bug's test.
 | K25 | Fixed for identities and alerts; positions by design | [overtaken-identity](bug-overtaken-identity.md) |
 | K26 | Fixed | [spurious-replica-state](bug-spurious-replica-state.md) |
 | K28, K65, K75 | Open | [processor-overload](bug-processor-overload.md) |
-| K30 | Fixed in the simulator; `chaos` on 24 posts still has [other or the same stalls](../docs/performance.md) | [post-reaches-only-radios](bug-post-reaches-only-radios.md) |
+| K30 | Fixed in the simulator; `chaos` on 24 posts still has [other or the same stalls](figures-before-0.4.0.md) | [post-reaches-only-radios](bug-post-reaches-only-radios.md) |
 | K31 | Fixed after a clean stop; open after a crash | [crash-without-partner](bug-crash-without-partner.md) |
 | K32 | Partly fixed | [cut-off-restart-serves-nothing](bug-cut-off-restart-serves-nothing.md), [restart-withholds-stored-tracks](bug-restart-withholds-stored-tracks.md) |
 | K35 | Open | [pair-cut-off-together](bug-pair-cut-off-together.md) |
@@ -41,12 +41,12 @@ Each linked file names the bug's test.
 | K50 | Partly fixed; three stalls remained on 24 real posts | [radio-majority-stalls](bug-radio-majority-stalls.md) |
 | K51, K52 | Fixed in the simulator; K51 still shows on real posts | [gray-failure-takeover](bug-gray-failure-takeover.md) |
 | K53 | Fixed | [move-to-radio-stops-shard](bug-move-to-radio-stops-shard.md) |
-| K54 | Fixed in the simulator; `chaos` on 24 posts still has [other or the same stalls](../docs/performance.md) | [partition-stalls-majority](bug-partition-stalls-majority.md) |
+| K54 | Fixed in the simulator; `chaos` on 24 posts still has [other or the same stalls](figures-before-0.4.0.md) | [partition-stalls-majority](bug-partition-stalls-majority.md) |
 | K55, K66 | Open | [cut-path-delays-picture](bug-cut-path-delays-picture.md) |
 | K58, K61, K64 | Open | [busy-radio-lags](bug-busy-radio-lags.md) |
 | K59, K63 | K63 is fixed; K59 is open | [relay-failure-delays-radio](bug-relay-failure-delays-radio.md), [busy-radio-lags](bug-busy-radio-lags.md) |
 | K60 | Open | [unpublished-updates](bug-unpublished-updates.md) |
-| K68 | Fixed in the simulator; `chaos` on 24 posts still has [other or the same stalls](../docs/performance.md) | [cut-off-radios-keep-offering](bug-cut-off-radios-keep-offering.md) |
+| K68 | Fixed in the simulator; `chaos` on 24 posts still has [other or the same stalls](figures-before-0.4.0.md) | [cut-off-radios-keep-offering](bug-cut-off-radios-keep-offering.md) |
 | K69 | Open | [restarted-radio-lags](bug-restarted-radio-lags.md) |
 | K71, K73 | Open | [reports-fail-during-takeover](bug-reports-fail-during-takeover.md) |
 | K81, K94 | Fixed | The guarantees refer to the known issues, and the README's figures are the product's. |
@@ -63,4 +63,4 @@ Each linked file names the bug's test.
 | K39, K76 | Not a bug | The step time and the use of processor and memory still miss their targets, which are no promises. Their effect on one is K28. |
 | K37, K67 | Not a bug of a brigade | The brief has 24 posts, and the README's limits state both. Neither was measured again on real machines. |
 | K72 | Not reproduced | A simulated run with 150,000 tracks, not 600,000, accepted all steady reports. It found [another bug](bug-burst-ends-log-following.md). |
-| K95 | Not a bug of the product; partly done | [Performance](../docs/performance.md#simulator) states which seeds ran. They are fewer than 100,000. |
+| K95 | Not a bug of the product; partly done | [The figures of 0.3.0](figures-before-0.4.0.md#simulator) states which seeds ran. They are fewer than 100,000. |

@@ -122,7 +122,7 @@ Only the port collision and the WebSocket were seen to fail. The others were fou
 | Run | Finding | Outcome |
 | --- | --- | --- |
 | `brigade-radar`, a03d41e | 884 statuses understated the watched lag. A track that left a watched filter was sent as routine | Fixed; none at 54f0530 |
-| `degraded-links` for 160 s, 0e796dd | A radio owner needed 5,064 ms to replace its standby at a 1.2 s round trip; 12 false takeovers | See the current figures in `docs/performance.md` |
+| `degraded-links` for 160 s, 0e796dd | A radio owner needed 5,064 ms to replace its standby at a 1.2 s round trip; 12 false takeovers | See the later figures in `journal/figures-before-0.4.0.md` |
 | `mass-takeover`, 556a3b7 | An owner that dies during its own proposal delays the takeover by a second decision: 12.8 s on an overloaded machine | Reported; not run again on this machine |
 | `chaos` on overloaded 8-core machines, 76ea50a | Seeds 8 and 10: convergence of up to 94 s, and with seed 10 a radio's home shard that saved nothing for 315 s. That run saved 25% of its reports and had 849 false takeovers | No violation and no false takeover with either seed at full load on 20 cores, at d711bb5. The stopped shard's cause is unknown: no logs were kept |
 

@@ -234,7 +234,7 @@ At `67e9b0c`, where a radio's control traffic stays on its hubs, the busiest rad
 
 ## The roofline of a fast post
 
-At 200,000 updates/s and 600,000 tracks, on the virtual machines of [performance.md](../docs/performance.md#division). The
+At 200,000 updates/s and 600,000 tracks, on the virtual machines of [the earlier figures](figures-before-0.4.0.md#division). The
 measured figures are the median post's, in the last minute of one `division` run, before [the changes to the per-update path](#the-per-update-path).
 
 | Resource | Limit | Measured |
