@@ -64,6 +64,9 @@ final class AddPostCommand implements Callable<Integer> {
       description = "Default: the post's name.")
   private @Nullable String failureDomain;
 
+  @Option(names = "--site", paramLabel = "NAME", description = "The site of the posts to which it stays connected.")
+  private @Nullable String site;
+
   @Option(names = "--preferred-standby", paramLabel = "POST", description = "Repeatable.")
   private List<String> preferredStandbys = new ArrayList<>();
 
@@ -109,7 +112,7 @@ final class AddPostCommand implements Callable<Integer> {
                   "network",
                   post.network(),
                   "failure_domain",
-                  post.failureDomain(),
+                  post.failureDomain(), "site", post.site(),
                   "preferred_standbys",
                   post.preferredStandbys())));
       roster = RosterClient.fetchRoster(client);
@@ -144,7 +147,7 @@ final class AddPostCommand implements Callable<Integer> {
     keys.put("cot_port", cotPort);
     keys.put("link_kbps", linkKbps);
     keys.put("network", network);
-    keys.put("failure_domain", failureDomain);
+    keys.put("failure_domain", failureDomain); keys.put("site", site);
     keys.values().removeIf(Objects::isNull);
     return keys;
   }

@@ -113,6 +113,13 @@ public final class PlacementPlanner {
         : NO_POST;
   }
 
+  /** See {@link ClusterState#isOnlyMemberOutsideSite}. */
+  public boolean isOnlyMemberOutsideSite(int shard, int ownerId, int standbyId, int secondId) {
+    return state != null
+        && Math.max(ownerId, Math.max(standbyId, secondId)) < state.posts().size()
+        && state.isOnlyMemberOutsideSite(state.shards().get(shard), ownerId, standbyId, secondId);
+  }
+
   /** Returns whether the planned group of {@code shard} has lasted long enough for a move. */
   public boolean isSettled(int shard) {
     return schedule.isMoveDue(shard, clock.getMonotonicMillis());
@@ -264,7 +271,7 @@ public final class PlacementPlanner {
                   .map(idsByName::get)
                   .filter(Objects::nonNull)
                   .collect(Collectors.toSet()),
-              roster.isMember(relayId) ? relayId : NO_POST));
+              roster.isMember(relayId) ? relayId : NO_POST, post.site(), !post.backupBearers().isEmpty()));
     }
     List<ShardDemand> shards =
         IntStream.range(0, settings.getShardCount())

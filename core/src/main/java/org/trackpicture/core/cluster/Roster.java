@@ -60,6 +60,11 @@ public record Roster(
     return isMember(postId) && posts.get(postId).voter();
   }
 
+  /** Returns whether both ids are members with the same site. */
+  public boolean shareSite(int firstId, int secondId) {
+    return isMember(firstId) && isMember(secondId) && !getPost(firstId).site().isEmpty() && getPost(firstId).site().equals(getPost(secondId).site());
+  }
+
   public int countVoters(IntPredicate isCounted) {
     int voterCount = 0;
     for (int postId = 0; postId < posts.size(); postId++) {

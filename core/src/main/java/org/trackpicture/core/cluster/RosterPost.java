@@ -18,6 +18,7 @@ import org.trackpicture.core.wire.ByteReader;
  * @param pendingVoter whether this non-voter becomes a sole voter's second voter once it runs
  * @param network the {@link Bearer#network} of the first bearer, which has {@code address}
  * @param backupBearers the further bearers, in order of preference
+ * @param site names the posts that stay connected to each other, or is empty
  */
 public record RosterPost(
     int id,
@@ -31,7 +32,7 @@ public record RosterPost(
     boolean retired,
     boolean pendingVoter,
     String network,
-    List<Bearer> backupBearers) {
+    List<Bearer> backupBearers, String site) {
   /** Takes the place of the boolean {@code voter} in the encoding. */
   private static final int PENDING_VOTER_CODE = 2;
 
@@ -44,7 +45,7 @@ public record RosterPost(
     }
   }
 
-  /** Creates a post that has one bearer and is no pending voter. */
+  /** Creates a post that has one bearer and no site, and is no pending voter. */
   public RosterPost(
       int id,
       String name,
@@ -66,8 +67,7 @@ public record RosterPost(
         preferredStandbys,
         retired,
         false,
-        "",
-        List.of());
+        "", List.of(), "");
   }
 
   public RosterPost toRetired() {
@@ -82,8 +82,7 @@ public record RosterPost(
         preferredStandbys,
         true,
         false,
-        network,
-        backupBearers);
+        network, backupBearers, site);
   }
 
   public RosterPost toVoter() {
@@ -98,8 +97,7 @@ public record RosterPost(
         preferredStandbys,
         retired,
         false,
-        network,
-        backupBearers);
+        network, backupBearers, site);
   }
 
   public RosterPost toPendingVoter() {
@@ -114,8 +112,7 @@ public record RosterPost(
         preferredStandbys,
         retired,
         true,
-        network,
-        backupBearers);
+        network, backupBearers, site);
   }
 
   public RosterPost withAddress(String newAddress) {
@@ -130,8 +127,7 @@ public record RosterPost(
         preferredStandbys,
         retired,
         pendingVoter,
-        network,
-        backupBearers);
+        network, backupBearers, site);
   }
 
   public RosterPost withBearers(String newNetwork, List<Bearer> newBackupBearers) {
@@ -146,8 +142,10 @@ public record RosterPost(
         preferredStandbys,
         retired,
         pendingVoter,
-        newNetwork,
-        newBackupBearers);
+        newNetwork, newBackupBearers, site); }
+
+  public RosterPost withSite(String newSite) {
+    return new RosterPost(id, name, address, publicKey, linkKbps, voter, failureDomain, preferredStandbys, retired, pendingVoter, network, backupBearers, newSite);
   }
 
   /** Returns all bearers, in order of preference. */
@@ -197,7 +195,6 @@ public record RosterPost(
         reader.readList(ByteReader::readString),
         reader.readBoolean(),
         voterCode == PENDING_VOTER_CODE,
-        "",
-        List.of());
+        "", List.of(), "");
   }
 }

@@ -7,6 +7,7 @@ import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.SelfAssessment;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.TimeBase;
@@ -51,6 +52,10 @@ final class PartnerMonitor {
   private final LocalPost localPost;
   private final Membership membership;
   private final Map<Integer, Silence> silences = new HashMap<>();
+  
+  /** For each impaired partner in this post's site, when this post first saw that. */
+  private final Map<Integer, Long> impairedAtMillisByPost = new HashMap<>();
+
   private BitSet partnerIds = new BitSet();
   private long outageAtMillis = Long.MIN_VALUE / 2;
 
@@ -64,8 +69,7 @@ final class PartnerMonitor {
   void setPartners(BitSet newPartnerIds) {
     for (int peerId : localPost.getPeerIds()) {
       if (newPartnerIds.get(peerId) != partnerIds.get(peerId)) {
-        links.setInterest(peerId, Links.Interest.PAIR, newPartnerIds.get(peerId));
-        silences.remove(peerId);
+        links.setInterest(peerId, Links.Interest.PAIR, newPartnerIds.get(peerId)); silences.remove(peerId); impairedAtMillisByPost.remove(peerId);
       }
     }
     partnerIds = newPartnerIds;
@@ -89,9 +93,8 @@ final class PartnerMonitor {
       if (localPost.getRoster().isMember(peerId)
           && (links.isOverdue(peerId) || links.isSuspected(peerId))) {
         updateSilence(peerId, nowMillis);
-      } else {
-        silences.remove(peerId);
-      }
+      } else { silences.remove(peerId); }
+ if (localPost.getRoster().shareSite(localPost.getPostId(), peerId) && membership.isImpaired(peerId)) { impairedAtMillisByPost.putIfAbsent(peerId, nowMillis); } else { impairedAtMillisByPost.remove(peerId); }
     }
   }
 
@@ -139,9 +142,24 @@ final class PartnerMonitor {
 
   /** Returns whether {@code partner} is heard, but cannot do its work through its own fault. */
   boolean isFailing(Incarnation partner) {
-    return (membership.isImpaired(partner.postId())
+    return ((membership.isImpaired(partner.postId()) && !mayBeCutOffWith(partner.postId()))
             || (hasStalledDisk(partner.postId()) && !hasStalledDisk(localPost.getPostId())))
         && membership.getSelfAssessment().hasRecovered();
+  }
+
+  /**
+   * Returns whether an outage of the whole site can explain the impairment of {@code partnerId}. The
+   * beacons show that only later, and a seal would stop the shard until the quorum returns.
+   */
+  private boolean mayBeCutOffWith(int partnerId) {
+    Roster roster = localPost.getRoster();
+    if (!roster.shareSite(localPost.getPostId(), partnerId)) {
+      return false;
+    }
+    long nowMillis = clock.getMonotonicMillis();
+    long impairedAtMillis = impairedAtMillisByPost.getOrDefault(partnerId, nowMillis);
+    return nowMillis - impairedAtMillis < DEFERRAL_MILLIS
+        && localPost.getPeerIds().stream().noneMatch(peerId -> !roster.shareSite(partnerId, peerId) && links.getLastHeardMillis(peerId) > impairedAtMillis);
   }
 
   boolean hasStalledDisk(int postId) {

@@ -8,6 +8,7 @@ import java.util.Set;
  * @param delayMillis the one-way delay of its access link; a hop takes that of both of its ends
  * @param preferredIds the posts to try first as its standbys and its relay
  * @param relayId its present relay, or {@link Plan#NO_POST}
+ * @param site empty for a post without one
  */
 public record Candidate(
     Health health,
@@ -17,7 +18,13 @@ public record Candidate(
     int lossPercent,
     String failureDomain,
     Set<Integer> preferredIds,
-    int relayId) {
+    int relayId, String site, boolean hasBackupBearer) {
+  /** Creates a post that has no site and one bearer. */
+  public Candidate(Health health, boolean radio, int linkKbps, int delayMillis, int lossPercent, String failureDomain, Set<Integer> preferredIds, int relayId) {
+    this(health, radio, linkKbps, delayMillis, lossPercent, failureDomain, preferredIds, relayId, "", false);
+  }
+
+
   /** Whether a post can hold roles. */
   public enum Health {
     STABLE,
@@ -36,7 +43,10 @@ public record Candidate(
 
   public Candidate withHealth(Health newHealth) {
     return new Candidate(
-        newHealth, radio, linkKbps, delayMillis, lossPercent, failureDomain, preferredIds, relayId);
+        newHealth, radio, linkKbps, delayMillis, lossPercent, failureDomain, preferredIds, relayId, site, hasBackupBearer); }
+
+  boolean sharesSiteWith(Candidate other) {
+    return !site.isEmpty() && site.equals(other.site);
   }
 
   public boolean keepsRoles() {

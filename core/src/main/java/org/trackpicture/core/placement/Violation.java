@@ -2,6 +2,8 @@ package org.trackpicture.core.placement;
 
 /** The constraints that a choice can break. Each outweighs all earlier ones, and any cost. */
 enum Violation {
+  /** No member of the group would have a second bearer. */
+  NO_BACKUP_BEARER,
   /** The post's link would be too full, or its loss would interrupt too many reports. */
   EXCESS_LOAD,
   NOT_PREFERRED,
@@ -10,6 +12,8 @@ enum Violation {
   /** A radio where a fast post can serve, or no radio in a pair that needs one. */
   LINK_CLASS,
   SAME_FAILURE_DOMAIN,
+  /** A role outside the site of its home post or radio, or any other group inside one site. */
+  WRONG_SITE,
   RADIO_WITH_UNKNOWN_RATE,
   IMPAIRED,
   OVERLOADED_RADIO,

@@ -22,7 +22,7 @@ final class PlannedCluster {
     int lossPercent;
     String failureDomain = "domain" + id;
     Set<Integer> preferredIds = Set.of();
-    int relayId = NO_POST;
+    int relayId = NO_POST; String site = ""; boolean hasBackupBearer;
 
     boolean isRadio() {
       return linkKbps < 1_000;
@@ -125,8 +125,7 @@ final class PlannedCluster {
                             post.delayMillis,
                             post.lossPercent,
                             post.failureDomain,
-                            post.preferredIds,
-                            post.relayId))
+                            post.preferredIds, post.relayId, post.site, post.hasBackupBearer))
                 .toList(),
             shards.stream()
                 .map(

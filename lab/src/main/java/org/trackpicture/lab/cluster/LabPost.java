@@ -9,6 +9,7 @@ import org.trackpicture.core.cluster.Bearer;
  *
  * @param link null for a post on loopback
  * @param backupLink a second bearer, which reaches every post; or null
+ * @param site empty for none
  */
 public record LabPost(
     String name,
@@ -16,7 +17,7 @@ public record LabPost(
     String failureDomain,
     List<String> preferredStandbys,
     boolean voter,
-    @Nullable LinkProfile backupLink) {
+    @Nullable LinkProfile backupLink, String site) {
   public static final String BACKUP_BEARER_NAME = "backup";
 
   private static final int LOOPBACK_KBPS = 1_000_000;
@@ -30,14 +31,14 @@ public record LabPost(
     preferredStandbys = List.copyOf(preferredStandbys);
   }
 
-  /** Creates a post with one bearer. */
+  /** Creates a post with one bearer and no site. */
   public LabPost(
       String name,
       @Nullable LinkProfile link,
       String failureDomain,
       List<String> preferredStandbys,
       boolean voter) {
-    this(name, link, failureDomain, preferredStandbys, voter, null);
+    this(name, link, failureDomain, preferredStandbys, voter, null, "");
   }
 
   /** Returns the roster's entries for {@code backupLink}, which has {@code address}. */

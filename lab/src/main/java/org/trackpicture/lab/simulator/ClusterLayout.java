@@ -18,6 +18,7 @@ import org.trackpicture.lab.cluster.LinkProfile;
  * @param linkClasses one entry per initial post
  * @param voterCount the posts with the lowest ids vote
  * @param pollIntervalMillis the longest time between two polls of a process
+ * @param sites the sites of the posts with the lowest ids; the others have none
  */
 record ClusterLayout(
     List<LinkClass> linkClasses,
@@ -26,8 +27,7 @@ record ClusterLayout(
     int poolShardCount,
     long expiryMillis,
     int pollIntervalMillis,
-    int recordsPerCheckpoint,
-    int standbyCount) {
+    int recordsPerCheckpoint, int standbyCount, List<String> sites) {
   static final long DEFAULT_EXPIRY_MILLIS = 1_800_000;
 
   ClusterLayout(
@@ -46,7 +46,7 @@ record ClusterLayout(
         expiryMillis,
         pollIntervalMillis,
         recordsPerCheckpoint,
-        ClusterSettings.DEFAULT_STANDBY_COUNT);
+        ClusterSettings.DEFAULT_STANDBY_COUNT, List.of());
   }
 
   ClusterLayout withStandbyCount(int newStandbyCount) {
@@ -57,8 +57,10 @@ record ClusterLayout(
         poolShardCount,
         expiryMillis,
         pollIntervalMillis,
-        recordsPerCheckpoint,
-        newStandbyCount);
+        recordsPerCheckpoint, newStandbyCount, sites); }
+
+  ClusterLayout withSites(List<String> newSites) {
+    return new ClusterLayout(linkClasses, voterCount, shardsPerHome, poolShardCount, expiryMillis, pollIntervalMillis, recordsPerCheckpoint, standbyCount, newSites);
   }
 
   /** Returns a layout in which every post votes and has one home shard. */
@@ -125,7 +127,7 @@ record ClusterLayout(
         random.nextInt(4) == 0 ? random.nextLong(6_000, 12_000) : DEFAULT_EXPIRY_MILLIS,
         random.nextInt(20, 51),
         random.nextInt(20, 400),
-        random.nextInt(4) == 0 ? 1 : 2);
+        random.nextInt(4) == 0 ? 1 : 2, List.of());
   }
 
   static String getPostName(int postId) {
@@ -143,7 +145,7 @@ record ClusterLayout(
         1,
         IntStream.range(0, linkClasses.size())
             .mapToObj(
-                postId -> createRosterPost(postId, linkClasses.get(postId), postId < voterCount))
+                postId -> createRosterPost(postId, linkClasses.get(postId), postId < voterCount).withSite(postId < sites.size() ? sites.get(postId) : ""))
             .toList(),
         List.of());
   }

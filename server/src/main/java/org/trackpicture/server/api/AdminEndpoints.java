@@ -83,8 +83,7 @@ final class AdminEndpoints {
                 "public_key",
                 "link_kbps",
                 "voter",
-                "failure_domain",
-                "network",
+                "failure_domain", "site", "network",
                 "preferred_standbys"),
             this::parseAddPost),
         createRoute(
@@ -301,7 +300,14 @@ final class AdminEndpoints {
                 Objects.requireNonNullElse(JsonBodies.findText(body, "failure_domain"), name),
                 getStrings(body, "preferred_standbys"),
                 false)
-            .withBearers(getNetwork(body), List.of()));
+            .withBearers(getNetwork(body), List.of()).withSite(getSite(body))); }
+
+  private static String getSite(JsonNode body) {
+    try {
+      return PostSpec.checkSite(Objects.requireNonNullElse(JsonBodies.findText(body, "site"), ""));
+    } catch (IllegalArgumentException exception) {
+      throw ProblemException.createBadRequest("site: " + exception.getMessage());
+    }
   }
 
   private static List<String> getStrings(JsonNode body, String key) {

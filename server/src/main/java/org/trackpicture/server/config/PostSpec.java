@@ -14,6 +14,7 @@ import org.trackpicture.core.cluster.RosterPost;
  * @param dataDirectory absolute, or relative to the bundle
  * @param hostNames further names and IP addresses for the post's TLS certificate
  * @param network the {@link Bearer#network} of {@code peerAddress}
+ * @param site see {@link RosterPost#site}
  */
 public record PostSpec(
     String name,
@@ -28,7 +29,7 @@ public record PostSpec(
     String dataDirectory,
     List<String> hostNames,
     String network,
-    List<Bearer> backupBearers) {
+    List<Bearer> backupBearers, String site) {
   public static final int DEFAULT_LINK_KBPS = 10_000;
   public static final int MIN_LINK_KBPS = 16;
   public static final int MAX_LINK_KBPS = 100_000_000;
@@ -36,6 +37,14 @@ public record PostSpec(
   public PostSpec {
     preferredStandbys = List.copyOf(preferredStandbys);
     hostNames = List.copyOf(hostNames);
+  }
+
+  /** Returns {@code site} if it is empty or a valid name. */
+  public static String checkSite(String site) {
+    if (!site.matches("([a-z][a-z0-9-]{0,31})?")) {
+      throw new IllegalArgumentException("expected a site of up to 32 lower-case letters, digits or '-', starting with a letter");
+    }
+    return site;
   }
 
   PostSpec withoutVote() {
@@ -50,9 +59,7 @@ public record PostSpec(
         failureDomain,
         preferredStandbys,
         dataDirectory,
-        hostNames,
-        network,
-        backupBearers);
+        hostNames, network, backupBearers, site);
   }
 
   /** Returns the base URL at which a client reaches the HTTP API. */
@@ -85,6 +92,6 @@ public record PostSpec(
             failureDomain,
             preferredStandbys,
             false)
-        .withBearers(network, backupBearers);
+        .withBearers(network, backupBearers).withSite(site);
   }
 }
