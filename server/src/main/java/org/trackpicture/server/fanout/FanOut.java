@@ -64,6 +64,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
 
   private final Picture livePicture = new Picture();
   private final LocalContacts localContacts;
+  private final MarkedTracks markedTracks = new MarkedTracks();
   private final AtomicLong unsentByteCount = new AtomicLong();
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final List<TrackState> drainedTracks = new ArrayList<>(StepBatch.CAPACITY);
@@ -144,6 +145,10 @@ public final class FanOut implements PictureListener, AutoCloseable {
           subscriptionsChanged = true;
         });
     return subscription;
+  }
+
+  public MarkedTracks getMarkedTracks() {
+    return markedTracks;
   }
 
   /** Looks up one track in the live picture or, if {@code unconfirmed}, in the stored one. */
@@ -295,6 +300,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
           livePicture.addEarlierState(step.slot(), stored, track, nowNanos);
         }
         batch.addStep(step, livePicture.getCategories(step.slot()));
+        markedTracks.applyStep(step);
         localContacts.onSavedTrack(track);
       }
     }

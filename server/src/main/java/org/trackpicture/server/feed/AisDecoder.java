@@ -140,7 +140,7 @@ final class AisDecoder extends FeedDecoder {
   private void decodeStatus(
       AisPayload payload, AisPosition position, MessageTime time, FeedSink sink) {
     boolean isActive = position.readStatus() == Distress.AIS_BEACON_STATUS;
-    if (isActive || signals.getSignal(payload.readTrackId()) == Distress.AIS_BEACON) {
+    if (isActive || signals.getSignal(payload.readTrackId(), sink) == Distress.AIS_BEACON) {
       signals.reportSignal(
           payload.readTrackId(),
           isActive ? Distress.AIS_BEACON : null,

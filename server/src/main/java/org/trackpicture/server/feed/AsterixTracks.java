@@ -176,7 +176,7 @@ final class AsterixTracks {
     Distress distress = squawked != null ? squawked : target.emergency;
     DistressSignals signals =
         signalsBySensor.computeIfAbsent(sensorName, unused -> new DistressSignals());
-    Distress active = signals.getSignal(trackId);
+    Distress active = signals.getSignal(trackId, sink);
     if (distress != null
         || (active != null
             && (active.isSquawk() ? target.squawk != null : target.statesEmergency))) {

@@ -2,6 +2,7 @@ package org.trackpicture.server.feed;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.server.collection.LruMap;
@@ -31,14 +32,21 @@ public final class DistressSignals {
      * Reports the end of alerts: those of {@code kind}, or if that is null, those of the sender.
      */
     void onCancellation(String trackId, @Nullable AlertKind kind, long timeMillis, boolean isDated);
+
+    /** Returns the emergency that the sender has raised and the picture still shows, or null. */
+    default @Nullable Alert findShownEmergency(String trackId) { return null; }
   }
 
   private final Map<String, State> statesByTrack = new LruMap<>(MAX_TRACK_COUNT);
 
   /** Returns the track's signal, or null. */
-  @Nullable Distress getSignal(String trackId) {
+  @Nullable Distress getSignal(String trackId, Output sink) { State state = findState(trackId, sink); return state == null ? null : state.distress(); }
+
+  /** Only the picture has a signal that was last heard before this process started. */
+  private @Nullable State findState(String trackId, Output sink) {
     State state = statesByTrack.get(trackId);
-    return state == null ? null : state.distress();
+    Alert alert = state == null ? sink.findShownEmergency(trackId) : null;
+    return alert == null ? state : new State(Distress.fromDetail(alert.detail()), alert.statedAtMillis(), alert.statedAtMillis());
   }
 
   /** Reads a message that states {@code distress}, or if that is null, that there is none. */
@@ -48,9 +56,7 @@ public final class DistressSignals {
       Description description,
       long timeMillis,
       boolean isDated,
-      Output sink) {
-    State state = statesByTrack.get(trackId);
-    long elapsedMillis = state == null ? Long.MAX_VALUE : timeMillis - state.statedAtMillis();
+      Output sink) { State state = distress == null ? findState(trackId, sink) : statesByTrack.get(trackId); long elapsedMillis = state == null ? Long.MAX_VALUE : timeMillis - state.statedAtMillis();
     // A delayed message is obsolete. A larger step back comes from a wrong clock.
     if (elapsedMillis < 0 && elapsedMillis > -VALIDITY_MILLIS) {
       return;

@@ -12,8 +12,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -131,13 +134,37 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
       return;
     }
     String source = resolveSource(report.trackId(), report.description());
-    Request.Report request = submitter.createRequest(report, source);
+    Request.Report request = submitter.createRequest(endExercise(report, source), source);
     if (protocol != FeedProtocol.COT && report.label() != null) {
       request =
           request.withQuality(
               request.quality().withCachedLabel(decoder.getCachedLabelMillis(report.trackId())));
     }
     submitRequest(stampRequest(request));
+  }
+
+  /**
+   * An unmarked CoT event is real. The decoder states that only for the exercises that it has seen,
+   * which excludes those before a restart.
+   */
+  private SensorReport endExercise(SensorReport report, String source) {
+    if (protocol != FeedProtocol.COT || report.description().exercise() != null) {
+      return report;
+    }
+    Attributes shown = services.fanOut().getMarkedTracks().getAttributes(report.trackId());
+    return Boolean.TRUE.equals(shown.values().exercise()) && shown.belongsOnlyTo(source)
+        ? report.withDescription(report.description().withValue(Field.EXERCISE, false))
+        : report;
+  }
+
+  @Override
+  public @Nullable Alert findShownEmergency(String trackId) {
+    for (Alert alert : services.fanOut().getMarkedTracks().getAttributes(trackId).alerts()) {
+      if (alert.kind() == AlertKind.EMERGENCY && alert.source().equals(resolveSource(trackId, Description.NONE))) {
+        return alert;
+      }
+    }
+    return null;
   }
 
   /** A retry keeps this receipt. */

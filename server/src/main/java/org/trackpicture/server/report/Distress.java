@@ -66,7 +66,11 @@ public enum Distress {
 
   /** Returns the signal that {@code report} is the alert of, or null. */
   public static @Nullable Distress fromAlert(SensorReport report) {
-    String reportDetail = report.quality().cotDetail();
+    return fromDetail(report.quality().cotDetail());
+  }
+
+  /** Returns the signal whose alerts have the CoT detail {@code reportDetail}, or null. */
+  public static @Nullable Distress fromDetail(String reportDetail) {
     return reportDetail.isEmpty()
         ? null
         : Arrays.stream(values())

@@ -1,0 +1,132 @@
+package org.trackpicture.server.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.server.access.AccessControl;
+import org.trackpicture.server.access.AuditLog;
+import org.trackpicture.server.access.Credential;
+import org.trackpicture.server.access.Role;
+import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.server.metrics.AlarmMonitor;
+import org.trackpicture.server.metrics.FeedCounters;
+import org.trackpicture.server.metrics.PostMetrics;
+import org.trackpicture.server.report.TimeParser;
+
+/** Each message goes to a new decoder, as after a restart of the feed's post. */
+@Timeout(60)
+class FeedRestartTest {
+  private static final String AIRCRAFT_ID = "icao:0000a1";
+  private static final String BEACON_ID = "mmsi:970010001";
+  private static final String AIRCRAFT_POSITION = "MSG,3,1,1,A1,1,,,,,,9000,,,54,18,,,0,0,0,0";
+
+  @TempDir Path directory;
+  private final FakePost post = new FakePost();
+  private AuditLog auditLog;
+
+  @BeforeEach
+  void startPost() throws IOException {
+ post.fanOut.startThread(post);
+    auditLog = new AuditLog(directory.resolve("audit.log"));
+  }
+
+  @AfterEach
+  void closeResources() throws IOException {
+    auditLog.close();
+    post.close();
+  }
+
+  @Test
+  void ordinarySquawkOfTheSameSenderEndsAnEmergencySquawk() {
+    sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,7700,0,-1,0,");
+    sendMessage("first", FeedProtocol.SBS, AIRCRAFT_POSITION);
+    sendMessage("second", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,1234,0,0,0,");
+    assertThat(getMarks(AIRCRAFT_ID).alerts()).hasSize(1);
+
+    sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,1234,0,0,0,");
+    assertThat(getMarks(AIRCRAFT_ID).alerts()).isEmpty();
+  }
+
+  @Test
+  void ordinaryStatusEndsTheAlertOfABeacon() {
+    sendMessage("ais", FeedProtocol.AIS, createStatusSentence(1, 14));
+    assertThat(getMarks(BEACON_ID).alerts()).hasSize(1);
+
+    sendMessage("ais", FeedProtocol.AIS, createStatusSentence(2, 0));
+    assertThat(getMarks(BEACON_ID).alerts()).isEmpty();
+  }
+
+  @Test
+  void ordinarySquawkKeepsAnEmergencyThatNoTransponderRaised() {
+    sendMessage("first", FeedProtocol.COT, CotDecoderTest.createEvent(AIRCRAFT_ID, "b-a-o-tbl", ""));
+    sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,1234,0,0,0,");
+
+    assertThat(getMarks(AIRCRAFT_ID).alerts()).hasSize(1);
+    assertThat(post.requests).noneMatch(Request.Withdrawal.class::isInstance);
+  }
+
+  @Test
+  void unmarkedEventOfTheSameSenderEndsAnExercise() {
+    String event = CotDecoderTest.createEvent("own", "a-f-G", "");
+    sendMessage("cot", FeedProtocol.COT, event.replace("how=", "opex='e' how="));
+    assertThat(getMarks("own").values().exercise()).isTrue();
+
+    sendMessage("cot", FeedProtocol.COT, event.replace("08:00:00", "08:00:01"));
+    assertThat(post.fanOut.findTrack("own", false).join().orElseThrow().attributes().values().exercise()).isFalse();
+    assertThat(getMarks("own")).isEqualTo(Attributes.NONE);
+  }
+
+  @Test
+  void unmarkedEventStatesNothingAboutAnotherSendersExercise() {
+    String event = CotDecoderTest.createEvent("other", "a-f-G", "");
+    sendMessage("first", FeedProtocol.COT, event.replace("how=", "opex='e' how="));
+    sendMessage("second", FeedProtocol.COT, event.replace("08:00:00", "08:00:01"));
+
+    assertThat(((Request.Report) post.requests.get(1)).description().exercise()).isNull();
+  }
+
+  private static String createStatusSentence(int second, int status) {
+    String bits = AisSentences.encodePosition(970_010_001, 54, 18, 10, 0, second);
+    return AisSentences.createSentences(AisSentences.replaceField(bits, 38, 4, status))[0];
+  }
+
+  /** Waits until the picture has every saved update. */
+  private Attributes getMarks(String trackId) {
+    post.fanOut.findTrack(trackId, false).join();
+    return post.fanOut.getMarkedTracks().getAttributes(trackId);
+  }
+
+  private void sendMessage(String feedName, FeedProtocol protocol, String message) {
+    post.nowMillis += 1_000;
+    EmbeddedChannel channel = new EmbeddedChannel();
+    new FeedInputHandler(
+            new FeedServices(post, post.fanOut, new AccessControl(token -> null, auditLog), new PostMetrics(post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of()))),
+            protocol,
+            protocol.createDecoder(TimeParser.DEFAULT, ""),
+            new FeedSubmitter(post, (trackId, facts) -> false, FakePost.SETTINGS, Accuracy.NONE, new FeedCounters(feedName, "test"), channel.eventLoop()),
+            new Credential("feed:" + feedName, Role.SENSOR),
+            new FeedSenders(feedName, "kestrel", false, FeedSenders.Scope.CONNECTION),
+            new BacklogDetector())
+        .decodeInput(Unpooled.copiedBuffer(message, StandardCharsets.UTF_8), new InetSocketAddress(InetAddress.getLoopbackAddress(), 1));
+    channel.advanceTimeBy(1, TimeUnit.SECONDS);
+    channel.runPendingTasks();
+    post.fanOut.findTrack("", false).join();
+  }
+}
