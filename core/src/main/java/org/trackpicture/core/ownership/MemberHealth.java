@@ -107,6 +107,11 @@ final class MemberHealth {
     return partnerMonitor.isFailing(member);
   }
 
+  /** See {@link PartnerMonitor#mayBeCutOffWith}. */
+  boolean mayBeCutOffWith(Incarnation member) {
+    return partnerMonitor.mayBeCutOffWith(member.postId());
+  }
+
   /** Returns whether {@code candidate} cannot complete its copy soon. */
   boolean isUnusable(Incarnation candidate) {
     return partnerMonitor.isLost(candidate)

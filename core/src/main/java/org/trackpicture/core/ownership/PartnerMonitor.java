@@ -151,9 +151,9 @@ final class PartnerMonitor {
    * Returns whether an outage of the whole site can explain the impairment of {@code partnerId}. The
    * beacons show that only later, and a seal would stop the shard until the quorum returns.
    */
-  private boolean mayBeCutOffWith(int partnerId) {
+  boolean mayBeCutOffWith(int partnerId) {
     Roster roster = localPost.getRoster();
-    if (!roster.shareSite(localPost.getPostId(), partnerId)) {
+    if (!roster.shareSite(localPost.getPostId(), partnerId) || !membership.isImpaired(partnerId)) {
       return false;
     }
     long nowMillis = clock.getMonotonicMillis();

@@ -400,8 +400,7 @@ final class Reconfiguration {
     if (getState() == State.ACTIVE
         && !hasFailure
         && plannedIds.isEmpty()
-        && clock.getMonotonicMillis() >= retryMillis
-        && owner != null) {
+        && clock.getMonotonicMillis() >= retryMillis && owner != null && partners.stream().noneMatch(health::mayBeCutOffWith)) {
       plannedIds = placement.selectNextGroup(grant, owner.isInstalled());
       setCandidates(
           plannedIds.stream().filter(postId -> !grant.getMemberIds().contains(postId)).toList(),
