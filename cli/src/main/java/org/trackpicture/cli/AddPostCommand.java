@@ -64,7 +64,10 @@ final class AddPostCommand implements Callable<Integer> {
       description = "Default: the post's name.")
   private @Nullable String failureDomain;
 
-  @Option(names = "--site", paramLabel = "NAME", description = "The site of the posts to which it stays connected.")
+  @Option(
+      names = "--site",
+      paramLabel = "NAME",
+      description = "The site of the posts to which it stays connected.")
   private @Nullable String site;
 
   @Option(names = "--preferred-standby", paramLabel = "POST", description = "Repeatable.")
@@ -112,7 +115,9 @@ final class AddPostCommand implements Callable<Integer> {
                   "network",
                   post.network(),
                   "failure_domain",
-                  post.failureDomain(), "site", post.site(),
+                  post.failureDomain(),
+                  "site",
+                  post.site(),
                   "preferred_standbys",
                   post.preferredStandbys())));
       roster = RosterClient.fetchRoster(client);
@@ -147,7 +152,8 @@ final class AddPostCommand implements Callable<Integer> {
     keys.put("cot_port", cotPort);
     keys.put("link_kbps", linkKbps);
     keys.put("network", network);
-    keys.put("failure_domain", failureDomain); keys.put("site", site);
+    keys.put("failure_domain", failureDomain);
+    keys.put("site", site);
     keys.values().removeIf(Objects::isNull);
     return keys;
   }

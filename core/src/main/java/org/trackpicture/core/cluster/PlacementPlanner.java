@@ -271,7 +271,9 @@ public final class PlacementPlanner {
                   .map(idsByName::get)
                   .filter(Objects::nonNull)
                   .collect(Collectors.toSet()),
-              roster.isMember(relayId) ? relayId : NO_POST, post.site(), !post.backupBearers().isEmpty()));
+              roster.isMember(relayId) ? relayId : NO_POST,
+              post.site(),
+              !post.backupBearers().isEmpty()));
     }
     List<ShardDemand> shards =
         IntStream.range(0, settings.getShardCount())

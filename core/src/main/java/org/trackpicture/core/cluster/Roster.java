@@ -62,7 +62,10 @@ public record Roster(
 
   /** Returns whether both ids are members with the same site. */
   public boolean shareSite(int firstId, int secondId) {
-    return isMember(firstId) && isMember(secondId) && !getPost(firstId).site().isEmpty() && getPost(firstId).site().equals(getPost(secondId).site());
+    return isMember(firstId)
+        && isMember(secondId)
+        && !getPost(firstId).site().isEmpty()
+        && getPost(firstId).site().equals(getPost(secondId).site());
   }
 
   public int countVoters(IntPredicate isCounted) {

@@ -32,7 +32,8 @@ public record RosterPost(
     boolean retired,
     boolean pendingVoter,
     String network,
-    List<Bearer> backupBearers, String site) {
+    List<Bearer> backupBearers,
+    String site) {
   /** Takes the place of the boolean {@code voter} in the encoding. */
   private static final int PENDING_VOTER_CODE = 2;
 
@@ -67,7 +68,9 @@ public record RosterPost(
         preferredStandbys,
         retired,
         false,
-        "", List.of(), "");
+        "",
+        List.of(),
+        "");
   }
 
   public RosterPost toRetired() {
@@ -82,7 +85,9 @@ public record RosterPost(
         preferredStandbys,
         true,
         false,
-        network, backupBearers, site);
+        network,
+        backupBearers,
+        site);
   }
 
   public RosterPost toVoter() {
@@ -97,7 +102,9 @@ public record RosterPost(
         preferredStandbys,
         retired,
         false,
-        network, backupBearers, site);
+        network,
+        backupBearers,
+        site);
   }
 
   public RosterPost toPendingVoter() {
@@ -112,7 +119,9 @@ public record RosterPost(
         preferredStandbys,
         retired,
         true,
-        network, backupBearers, site);
+        network,
+        backupBearers,
+        site);
   }
 
   public RosterPost withAddress(String newAddress) {
@@ -127,7 +136,9 @@ public record RosterPost(
         preferredStandbys,
         retired,
         pendingVoter,
-        network, backupBearers, site);
+        network,
+        backupBearers,
+        site);
   }
 
   public RosterPost withBearers(String newNetwork, List<Bearer> newBackupBearers) {
@@ -142,10 +153,26 @@ public record RosterPost(
         preferredStandbys,
         retired,
         pendingVoter,
-        newNetwork, newBackupBearers, site); }
+        newNetwork,
+        newBackupBearers,
+        site);
+  }
 
   public RosterPost withSite(String newSite) {
-    return new RosterPost(id, name, address, publicKey, linkKbps, voter, failureDomain, preferredStandbys, retired, pendingVoter, network, backupBearers, newSite);
+    return new RosterPost(
+        id,
+        name,
+        address,
+        publicKey,
+        linkKbps,
+        voter,
+        failureDomain,
+        preferredStandbys,
+        retired,
+        pendingVoter,
+        network,
+        backupBearers,
+        newSite);
   }
 
   /** Returns all bearers, in order of preference. */
@@ -195,6 +222,8 @@ public record RosterPost(
         reader.readList(ByteReader::readString),
         reader.readBoolean(),
         voterCode == PENDING_VOTER_CODE,
-        "", List.of(), "");
+        "",
+        List.of(),
+        "");
   }
 }

@@ -52,7 +52,7 @@ final class PartnerMonitor {
   private final LocalPost localPost;
   private final Membership membership;
   private final Map<Integer, Silence> silences = new HashMap<>();
-  
+
   /** For each impaired partner in this post's site, when this post first saw that. */
   private final Map<Integer, Long> impairedAtMillisByPost = new HashMap<>();
 
@@ -69,7 +69,9 @@ final class PartnerMonitor {
   void setPartners(BitSet newPartnerIds) {
     for (int peerId : localPost.getPeerIds()) {
       if (newPartnerIds.get(peerId) != partnerIds.get(peerId)) {
-        links.setInterest(peerId, Links.Interest.PAIR, newPartnerIds.get(peerId)); silences.remove(peerId); impairedAtMillisByPost.remove(peerId);
+        links.setInterest(peerId, Links.Interest.PAIR, newPartnerIds.get(peerId));
+        silences.remove(peerId);
+        impairedAtMillisByPost.remove(peerId);
       }
     }
     partnerIds = newPartnerIds;
@@ -93,8 +95,15 @@ final class PartnerMonitor {
       if (localPost.getRoster().isMember(peerId)
           && (links.isOverdue(peerId) || links.isSuspected(peerId))) {
         updateSilence(peerId, nowMillis);
-      } else { silences.remove(peerId); }
- if (localPost.getRoster().shareSite(localPost.getPostId(), peerId) && membership.isImpaired(peerId)) { impairedAtMillisByPost.putIfAbsent(peerId, nowMillis); } else { impairedAtMillisByPost.remove(peerId); }
+      } else {
+        silences.remove(peerId);
+      }
+      if (localPost.getRoster().shareSite(localPost.getPostId(), peerId)
+          && membership.isImpaired(peerId)) {
+        impairedAtMillisByPost.putIfAbsent(peerId, nowMillis);
+      } else {
+        impairedAtMillisByPost.remove(peerId);
+      }
     }
   }
 
@@ -148,8 +157,8 @@ final class PartnerMonitor {
   }
 
   /**
-   * Returns whether an outage of the whole site can explain the impairment of {@code partnerId}. The
-   * beacons show that only later, and a seal would stop the shard until the quorum returns.
+   * Returns whether an outage of the whole site can explain the impairment of {@code partnerId}.
+   * The beacons show that only later, and a seal would stop the shard until the quorum returns.
    */
   boolean mayBeCutOffWith(int partnerId) {
     Roster roster = localPost.getRoster();
@@ -159,7 +168,11 @@ final class PartnerMonitor {
     long nowMillis = clock.getMonotonicMillis();
     long impairedAtMillis = impairedAtMillisByPost.getOrDefault(partnerId, nowMillis);
     return nowMillis - impairedAtMillis < DEFERRAL_MILLIS
-        && localPost.getPeerIds().stream().noneMatch(peerId -> !roster.shareSite(partnerId, peerId) && links.getLastHeardMillis(peerId) > impairedAtMillis);
+        && localPost.getPeerIds().stream()
+            .noneMatch(
+                peerId ->
+                    !roster.shareSite(partnerId, peerId)
+                        && links.getLastHeardMillis(peerId) > impairedAtMillis);
   }
 
   boolean hasStalledDisk(int postId) {

@@ -94,7 +94,9 @@ final class Placement {
       boolean isUrgent =
           grant.standbys().stream().anyMatch(standby -> membership.isDraining(standby.postId()))
               || standbyIds.size() > grant.standbys().size()
-              || (grant.standbys().size() > 1 && !canStaySecond(grant.shard(), grant.getMemberIds(), grant.getLastStandby().postId()));
+              || (grant.standbys().size() > 1
+                  && !canStaySecond(
+                      grant.shard(), grant.getMemberIds(), grant.getLastStandby().postId()));
       // A post whose link has fallen keeps its standbys, because a new one needs a copy.
       if (recordLog.isStalled()
           || !(isUrgent || (isDue && ownerId == localId))
@@ -154,7 +156,10 @@ final class Placement {
       }
     }
     if (groupIds.size() == 2 && grant.standbys().size() > 1) {
-      spareIds.stream().filter(postId -> canStaySecond(grant.shard(), groupIds, postId)).findFirst().ifPresent(groupIds::add);
+      spareIds.stream()
+          .filter(postId -> canStaySecond(grant.shard(), groupIds, postId))
+          .findFirst()
+          .ifPresent(groupIds::add);
     }
     return groupIds;
   }
@@ -162,7 +167,8 @@ final class Placement {
   /** Any other reason to drop a second standby is a failure, which its group must confirm. */
   private boolean canStaySecond(int shard, List<Integer> groupIds, int postId) {
     Announcement announcement = membership.getAnnouncement(postId);
-    return settings.standbyCount() > 1 && !planner.isOnlyMemberOutsideSite(shard, groupIds.get(0), groupIds.get(1), postId)
+    return settings.standbyCount() > 1
+        && !planner.isOnlyMemberOutsideSite(shard, groupIds.get(0), groupIds.get(1), postId)
         && (announcement == null
             || !(announcement.draining() || announcement.measurements().takesStreams()));
   }

@@ -400,7 +400,9 @@ final class Reconfiguration {
     if (getState() == State.ACTIVE
         && !hasFailure
         && plannedIds.isEmpty()
-        && clock.getMonotonicMillis() >= retryMillis && owner != null && partners.stream().noneMatch(health::mayBeCutOffWith)) {
+        && clock.getMonotonicMillis() >= retryMillis
+        && owner != null
+        && partners.stream().noneMatch(health::mayBeCutOffWith)) {
       plannedIds = placement.selectNextGroup(grant, owner.isInstalled());
       setCandidates(
           plannedIds.stream().filter(postId -> !grant.getMemberIds().contains(postId)).toList(),

@@ -18,12 +18,31 @@ public record Candidate(
     int lossPercent,
     String failureDomain,
     Set<Integer> preferredIds,
-    int relayId, String site, boolean hasBackupBearer) {
+    int relayId,
+    String site,
+    boolean hasBackupBearer) {
   /** Creates a post that has no site and one bearer. */
-  public Candidate(Health health, boolean radio, int linkKbps, int delayMillis, int lossPercent, String failureDomain, Set<Integer> preferredIds, int relayId) {
-    this(health, radio, linkKbps, delayMillis, lossPercent, failureDomain, preferredIds, relayId, "", false);
+  public Candidate(
+      Health health,
+      boolean radio,
+      int linkKbps,
+      int delayMillis,
+      int lossPercent,
+      String failureDomain,
+      Set<Integer> preferredIds,
+      int relayId) {
+    this(
+        health,
+        radio,
+        linkKbps,
+        delayMillis,
+        lossPercent,
+        failureDomain,
+        preferredIds,
+        relayId,
+        "",
+        false);
   }
-
 
   /** Whether a post can hold roles. */
   public enum Health {
@@ -43,7 +62,17 @@ public record Candidate(
 
   public Candidate withHealth(Health newHealth) {
     return new Candidate(
-        newHealth, radio, linkKbps, delayMillis, lossPercent, failureDomain, preferredIds, relayId, site, hasBackupBearer); }
+        newHealth,
+        radio,
+        linkKbps,
+        delayMillis,
+        lossPercent,
+        failureDomain,
+        preferredIds,
+        relayId,
+        site,
+        hasBackupBearer);
+  }
 
   boolean sharesSiteWith(Candidate other) {
     return !site.isEmpty() && site.equals(other.site);

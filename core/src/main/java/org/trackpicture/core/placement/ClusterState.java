@@ -29,7 +29,10 @@ public record ClusterState(
    * Returns whether {@code secondId} would be the only member of {@code shard} outside its home
    * site. Every commit waits for it, so the site could not save while it is cut off.
    */
-  public boolean isOnlyMemberOutsideSite(ShardDemand shard, int ownerId, int standbyId, int secondId) {
-    return isInHomeSite(shard, ownerId) && isInHomeSite(shard, standbyId) && !isInHomeSite(shard, secondId);
+  public boolean isOnlyMemberOutsideSite(
+      ShardDemand shard, int ownerId, int standbyId, int secondId) {
+    return isInHomeSite(shard, ownerId)
+        && isInHomeSite(shard, standbyId)
+        && !isInHomeSite(shard, secondId);
   }
 }

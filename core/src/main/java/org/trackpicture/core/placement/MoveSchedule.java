@@ -86,7 +86,8 @@ public final class MoveSchedule {
     int gainMillis = holder.getExpectedDelayMillis() - target.getExpectedDelayMillis();
     long lastedMillis = nowMillis - plannedAtMillis[shard];
     if ((movesOwner && targetId == present.homeId())
-        || (state.isInHomeSite(present, targetId) && !state.isInHomeSite(present, holderId)) || !holder.keepsRoles()
+        || (state.isInHomeSite(present, targetId) && !state.isInHomeSite(present, holderId))
+        || !holder.keepsRoles()
         || holder.radio() != target.radio()
         || gainMillis >= PlacementPolicy.DELAY_CLASS_MILLIS
         || targetId == state.posts().get(present.ownerId()).relayId()) {

@@ -139,7 +139,11 @@ public final class PlacementPolicy {
             .anyMatch(id -> canBeSecondStandby(shard, shard.ownerId(), shard.standbyId(), id));
   }
 
-  private boolean canBeSecondStandby(ShardDemand shard, int ownerId, int standbyId, int postId) { return postId != ownerId && postId != standbyId && !state.isOnlyMemberOutsideSite(shard, ownerId, standbyId, postId) && posts.get(postId).keepsRoles()
+  private boolean canBeSecondStandby(ShardDemand shard, int ownerId, int standbyId, int postId) {
+    return postId != ownerId
+        && postId != standbyId
+        && !state.isOnlyMemberOutsideSite(shard, ownerId, standbyId, postId)
+        && posts.get(postId).keepsRoles()
         && !posts.get(postId).radio()
         && !state.streamSubscriberIds().contains(postId);
   }
@@ -274,12 +278,22 @@ public final class PlacementPolicy {
     // A radio's backup becomes its next relay, and is then the first standby without a copy.
     boolean isBackup = relayRankings.getOrDefault(ownerId, List.of()).indexOf(postId) == 1;
     // A third of the roles are those of second standbys.
- double share = load.getShare(postId, load.getSecondWeight(postId) + demand.getWeight()) * 2 / 3;
+    double share = load.getShare(postId, load.getSecondWeight(postId) + demand.getWeight()) * 2 / 3;
     return new Choice(
         postId,
         findViolations(postId, isHolder, 0, 0)
- + Violation.WRONG_SITE.weighIf(isInWrongSite(demand, postId, isHolder, post.sharesSiteWith(owner) && post.sharesSiteWith(posts.get(standbyIds[shard]))))
- + Violation.NO_BACKUP_BEARER.weighIf(!owner.hasBackupBearer() && !posts.get(standbyIds[shard]).hasBackupBearer() && !(post.hasBackupBearer() && share <= (isHolder ? 1 : ADMISSION_FRACTION) * maxShare))
+            + Violation.WRONG_SITE.weighIf(
+                isInWrongSite(
+                    demand,
+                    postId,
+                    isHolder,
+                    post.sharesSiteWith(owner)
+                        && post.sharesSiteWith(posts.get(standbyIds[shard]))))
+            + Violation.NO_BACKUP_BEARER.weighIf(
+                !owner.hasBackupBearer()
+                    && !posts.get(standbyIds[shard]).hasBackupBearer()
+                    && !(post.hasBackupBearer()
+                        && share <= (isHolder ? 1 : ADMISSION_FRACTION) * maxShare))
             + Violation.NOT_PREFERRED.weighIf(!isPreferred(ownerId, postId))
             + Violation.SAME_FAILURE_DOMAIN.weighIf(
                 post.failureDomain().equals(owner.failureDomain())
@@ -335,7 +349,8 @@ public final class PlacementPolicy {
     return new Choice(
         postId,
         findViolations(postId, isHolder || isRadioStarting, linkUse, 0)
-            + Violation.WRONG_SITE.weighIf(!canServeSite(posts.get(radioId), postId, isHolder)) + Violation.NOT_PREFERRED.weighIf(!isPreferred(radioId, postId)),
+            + Violation.WRONG_SITE.weighIf(!canServeSite(posts.get(radioId), postId, isHolder))
+            + Violation.NOT_PREFERRED.weighIf(!isPreferred(radioId, postId)),
         getLatencyCost(postId, minDelayMillis)
             + getLoadPrice(postId, linkUse, load.getOwnedShare(postId, 0))
             + RELAYED_RADIO_PRICE_MILLIS * load.getRelayedRadioCount(postId)
@@ -354,7 +369,9 @@ public final class PlacementPolicy {
     return new Choice(
         postId,
         findViolations(postId, isHolder || isFirstOwner, linkUse, share)
-            + Violation.WRONG_SITE.weighIf(isInWrongSite(demand, postId, isHolder || isFirstOwner, false)) + Violation.LINK_CLASS.weighIf(posts.get(postId).radio()),
+            + Violation.WRONG_SITE.weighIf(
+                isInWrongSite(demand, postId, isHolder || isFirstOwner, false))
+            + Violation.LINK_CLASS.weighIf(posts.get(postId).radio()),
         getLatencyCost(postId, minDelayMillis)
             // Owners have half of all roles.
             + getLoadPrice(postId, linkUse, 2 * share)
@@ -377,9 +394,11 @@ public final class PlacementPolicy {
         postId,
         findViolations(postId, isHolder, linkUse, share)
             + Violation.NOT_PREFERRED.weighIf(!isPreferred(ownerId, postId))
-            + Violation.WRONG_SITE.weighIf(isInWrongSite(demand, postId, isHolder, post.sharesSiteWith(owner)))
- + Violation.NO_BACKUP_BEARER.weighIf(state.standbyCount() == 1 && !owner.hasBackupBearer() && !post.hasBackupBearer())
- + Violation.LINK_CLASS.weighIf(post.radio() != needsRadio)
+            + Violation.WRONG_SITE.weighIf(
+                isInWrongSite(demand, postId, isHolder, post.sharesSiteWith(owner)))
+            + Violation.NO_BACKUP_BEARER.weighIf(
+                state.standbyCount() == 1 && !owner.hasBackupBearer() && !post.hasBackupBearer())
+            + Violation.LINK_CLASS.weighIf(post.radio() != needsRadio)
             + Violation.SAME_FAILURE_DOMAIN.weighIf(
                 post.failureDomain().equals(owner.failureDomain()))
             + Violation.RADIO_WITH_UNKNOWN_RATE.weighIf(
@@ -396,12 +415,16 @@ public final class PlacementPolicy {
   }
 
   /**
-   * The group of a shard with a home site belongs inside that site, and any other group spans sites.
+   * The group of a shard with a home site belongs inside that site, and any other group spans
+   * sites.
    *
    * @param isGroupInOneSite whether {@code postId} has the site of all members that precede it
    */
-  private boolean isInWrongSite(ShardDemand demand, int postId, boolean isHolder, boolean isGroupInOneSite) {
-    return state.hasHomeSite(demand) ? !canServeSite(posts.get(demand.homeId()), postId, isHolder) : isGroupInOneSite;
+  private boolean isInWrongSite(
+      ShardDemand demand, int postId, boolean isHolder, boolean isGroupInOneSite) {
+    return state.hasHomeSite(demand)
+        ? !canServeSite(posts.get(demand.homeId()), postId, isHolder)
+        : isGroupInOneSite;
   }
 
   /** A stalled shard must not wait for a post of its site that is silent or still catching up. */

@@ -29,20 +29,27 @@ final class StandbyLagTracker {
    * this post.
    */
   void runDueTasks(long nowMillis) {
-    if (!view.hasQuorumContact() || (lastPollMillis != 0 && nowMillis - lastPollMillis > TimeBase.LAG_BOUND_MILLIS)) {
+    if (!view.hasQuorumContact()
+        || (lastPollMillis != 0 && nowMillis - lastPollMillis > TimeBase.LAG_BOUND_MILLIS)) {
       // Time after an outage within which a forced recovery, which the owner also missed, is
       // learned.
       settledAtMillis = nowMillis + TimeBase.VOTE_BOUND_MILLIS;
     }
     lastPollMillis = nowMillis;
-    
+
     for (int shard = 0; shard < replica.getShardCount(); shard++) {
-      if (replica.getShard(shard).getPublishingEpoch() != 0 && (nowMillis >= settledAtMillis || isGroupInLocalSite(shard))) {
-        logs.confirmOwnNotice(shard, Math.min(nowMillis, view.getConfirmedUntilMillis(shard))); } } }
+      if (replica.getShard(shard).getPublishingEpoch() != 0
+          && (nowMillis >= settledAtMillis || isGroupInLocalSite(shard))) {
+        logs.confirmOwnNotice(shard, Math.min(nowMillis, view.getConfirmedUntilMillis(shard)));
+      }
+    }
+  }
 
   /** Such a group is meant to save without a quorum, and only a member can start a takeover. */
   private boolean isGroupInLocalSite(int shard) {
     Grant grant = view.getGrant(shard);
-    return grant != null && grant.getMemberIds().stream().allMatch(postId -> view.getRoster().shareSite(view.getLocalPostId(), postId));
+    return grant != null
+        && grant.getMemberIds().stream()
+            .allMatch(postId -> view.getRoster().shareSite(view.getLocalPostId(), postId));
   }
 }

@@ -22,7 +22,9 @@ final class PlannedCluster {
     int lossPercent;
     String failureDomain = "domain" + id;
     Set<Integer> preferredIds = Set.of();
-    int relayId = NO_POST; String site = ""; boolean hasBackupBearer;
+    int relayId = NO_POST;
+    String site = "";
+    boolean hasBackupBearer;
 
     boolean isRadio() {
       return linkKbps < 1_000;
@@ -125,7 +127,10 @@ final class PlannedCluster {
                             post.delayMillis,
                             post.lossPercent,
                             post.failureDomain,
-                            post.preferredIds, post.relayId, post.site, post.hasBackupBearer))
+                            post.preferredIds,
+                            post.relayId,
+                            post.site,
+                            post.hasBackupBearer))
                 .toList(),
             shards.stream()
                 .map(

@@ -38,7 +38,8 @@ class SitePlacementTest {
     for (Shard shard : cluster.shards) {
       List<Post> members = getMembers(cluster, shard);
       assertThat(members).hasSize(1 + standbyCount);
-      assertThat(members.stream().map(post -> post.site).distinct().count() == 1).isEqualTo(shard.homeId != Plan.NO_POST);
+      assertThat(members.stream().map(post -> post.site).distinct().count() == 1)
+          .isEqualTo(shard.homeId != Plan.NO_POST);
     }
     for (Post radio : cluster.posts.subList(18, 24)) {
       assertThat(cluster.posts.get(radio.relayId).site).isEqualTo(radio.site);
@@ -49,7 +50,9 @@ class SitePlacementTest {
   void poolGroupLeavesTheSiteOfTheNearestPosts() {
     PlannedCluster cluster = new PlannedCluster();
     cluster.standbyCount = 2;
-    cluster.addFastPosts(4, PlannedCluster.LINE_OF_SIGHT_MILLIS).forEach(post -> post.site = "north");
+    cluster
+        .addFastPosts(4, PlannedCluster.LINE_OF_SIGHT_MILLIS)
+        .forEach(post -> post.site = "north");
     Post distant = cluster.addFastPost(PlannedCluster.GEOSTATIONARY_MILLIS);
     Shard pool = cluster.addPoolShard(100);
     applyUntilStable(cluster);
@@ -95,7 +98,11 @@ class SitePlacementTest {
     applyUntilStable(cluster);
 
     int totalRate = cluster.shards.stream().mapToInt(shard -> shard.updatesPerSecond).sum();
-    assertThat(cluster.shards.stream().filter(shard -> getMembers(cluster, shard).contains(equipped)).mapToInt(shard -> shard.updatesPerSecond).sum())
+    assertThat(
+            cluster.shards.stream()
+                .filter(shard -> getMembers(cluster, shard).contains(equipped))
+                .mapToInt(shard -> shard.updatesPerSecond)
+                .sum())
         .isBetween(totalRate / 4, totalRate / 2);
   }
 }

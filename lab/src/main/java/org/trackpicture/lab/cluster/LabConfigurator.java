@@ -58,7 +58,8 @@ final class LabConfigurator {
               dataDirectory,
               List.of(),
               "",
-              post.createBackupBearers(NetworkLease.getBackupAddress(index) + ":" + BACKUP_PORT), post.site()));
+              post.createBackupBearers(NetworkLease.getBackupAddress(index) + ":" + BACKUP_PORT),
+              post.site()));
       posts.add(
           new ClusterDescriptor.Post(
               post.name(),

@@ -17,7 +17,8 @@ public record LabPost(
     String failureDomain,
     List<String> preferredStandbys,
     boolean voter,
-    @Nullable LinkProfile backupLink, String site) {
+    @Nullable LinkProfile backupLink,
+    String site) {
   public static final String BACKUP_BEARER_NAME = "backup";
 
   private static final int LOOPBACK_KBPS = 1_000_000;

@@ -112,7 +112,8 @@ final class ScenarioReader {
               table.getString("failure_domain", postName),
               standbys,
               table.getBoolean("voter", true),
-              table.hasKey("backup_link_kbps") ? drawLink(table, "backup_") : null, table.getString("site", ""));
+              table.hasKey("backup_link_kbps") ? drawLink(table, "backup_") : null,
+              table.getString("site", ""));
       if (post.link() == null && post.backupLink() != null) {
         throw table.createError("backup_link_kbps", "a backup needs link_kbps too");
       }

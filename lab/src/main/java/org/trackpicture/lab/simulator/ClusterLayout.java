@@ -27,7 +27,9 @@ record ClusterLayout(
     int poolShardCount,
     long expiryMillis,
     int pollIntervalMillis,
-    int recordsPerCheckpoint, int standbyCount, List<String> sites) {
+    int recordsPerCheckpoint,
+    int standbyCount,
+    List<String> sites) {
   static final long DEFAULT_EXPIRY_MILLIS = 1_800_000;
 
   ClusterLayout(
@@ -46,7 +48,8 @@ record ClusterLayout(
         expiryMillis,
         pollIntervalMillis,
         recordsPerCheckpoint,
-        ClusterSettings.DEFAULT_STANDBY_COUNT, List.of());
+        ClusterSettings.DEFAULT_STANDBY_COUNT,
+        List.of());
   }
 
   ClusterLayout withStandbyCount(int newStandbyCount) {
@@ -57,10 +60,22 @@ record ClusterLayout(
         poolShardCount,
         expiryMillis,
         pollIntervalMillis,
-        recordsPerCheckpoint, newStandbyCount, sites); }
+        recordsPerCheckpoint,
+        newStandbyCount,
+        sites);
+  }
 
   ClusterLayout withSites(List<String> newSites) {
-    return new ClusterLayout(linkClasses, voterCount, shardsPerHome, poolShardCount, expiryMillis, pollIntervalMillis, recordsPerCheckpoint, standbyCount, newSites);
+    return new ClusterLayout(
+        linkClasses,
+        voterCount,
+        shardsPerHome,
+        poolShardCount,
+        expiryMillis,
+        pollIntervalMillis,
+        recordsPerCheckpoint,
+        standbyCount,
+        newSites);
   }
 
   /** Returns a layout in which every post votes and has one home shard. */
@@ -127,7 +142,8 @@ record ClusterLayout(
         random.nextInt(4) == 0 ? random.nextLong(6_000, 12_000) : DEFAULT_EXPIRY_MILLIS,
         random.nextInt(20, 51),
         random.nextInt(20, 400),
-        random.nextInt(4) == 0 ? 1 : 2, List.of());
+        random.nextInt(4) == 0 ? 1 : 2,
+        List.of());
   }
 
   static String getPostName(int postId) {
@@ -145,7 +161,9 @@ record ClusterLayout(
         1,
         IntStream.range(0, linkClasses.size())
             .mapToObj(
-                postId -> createRosterPost(postId, linkClasses.get(postId), postId < voterCount).withSite(postId < sites.size() ? sites.get(postId) : ""))
+                postId ->
+                    createRosterPost(postId, linkClasses.get(postId), postId < voterCount)
+                        .withSite(postId < sites.size() ? sites.get(postId) : ""))
             .toList(),
         List.of());
   }

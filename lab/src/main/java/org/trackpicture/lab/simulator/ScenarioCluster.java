@@ -91,7 +91,8 @@ final class ScenarioCluster {
             post.failureDomain(),
             post.preferredStandbys(),
             false)
-        .withBearers("", post.createBackupBearers(post.name() + ":2")).withSite(post.site());
+        .withBearers("", post.createBackupBearers(post.name() + ":2"))
+        .withSite(post.site());
   }
 
   private static boolean isReady(Machine machine) {

@@ -295,7 +295,8 @@ final class HistoryFixture {
                         "domain" + index,
                         List.of(),
                         true,
-                        index == OSPREY ? new LinkProfile(256, 25, 0) : null, ""))
+                        index == OSPREY ? new LinkProfile(256, 25, 0) : null,
+                        ""))
             .toList();
     return new LabSpec(posts, false, Precision.STANDARD, 1_800_000, 2, false);
   }

@@ -25,16 +25,21 @@ class SiteTest {
   private List<Integer> homeShards;
 
   /** {@code siteLinks} has an S for each satellite post of the site, and an R for each radio. */
-  private void startCluster(String siteLinks) { startCluster(siteLinks, OUTSIDE_POST_COUNT, 1); }
+  private void startCluster(String siteLinks) {
+    startCluster(siteLinks, OUTSIDE_POST_COUNT, 1);
+  }
 
   private void startCluster(String siteLinks, int outsidePostCount, long seed) {
     List<LinkClass> linkClasses = new ArrayList<>();
-    siteLinks.chars().forEach(code -> linkClasses.add(code == 'R' ? LinkClass.RADIO : LinkClass.SATELLITE));
+    siteLinks
+        .chars()
+        .forEach(code -> linkClasses.add(code == 'R' ? LinkClass.RADIO : LinkClass.SATELLITE));
     linkClasses.addAll(Collections.nCopies(outsidePostCount, LinkClass.SATELLITE));
     script =
         new ScriptedCluster(
             ClusterLayout.of(linkClasses, ClusterLayout.DEFAULT_EXPIRY_MILLIS)
-                .withSites(Collections.nCopies(siteLinks.length(), "north")), seed);
+                .withSites(Collections.nCopies(siteLinks.length(), "north")),
+            seed);
     site = List.copyOf(script.cluster.getMachines().subList(0, siteLinks.length()));
     outsider = script.cluster.getMachine(siteLinks.length());
     homeShards = site.stream().map(this::getHomeShard).toList();
@@ -55,7 +60,8 @@ class SiteTest {
         assertThat(submitReport(outsider, shard)).isInstanceOf(Result.Refused.class);
       }
       assertSavedAndShown(outsider, ScriptedCluster.SHARD, List.of(outsider));
-      assertThat(submitReport(site.get(0), ScriptedCluster.SHARD)).isInstanceOf(Result.Refused.class);
+      assertThat(submitReport(site.get(0), ScriptedCluster.SHARD))
+          .isInstanceOf(Result.Refused.class);
       script.runForMillis(10_000);
     }
 
@@ -63,10 +69,13 @@ class SiteTest {
     for (Machine machine : site) {
       PostStatus status = ScriptedCluster.getStatus(machine);
       assertThat(status.state()).isEqualTo(PostStatus.State.CUT_OFF);
-      assertThat(status.picture().shards().get(ScriptedCluster.SHARD).lagMillis()).isGreaterThan(1000L * outageSeconds);
+      assertThat(status.picture().shards().get(ScriptedCluster.SHARD).lagMillis())
+          .isGreaterThan(1000L * outageSeconds);
       for (int shard : homeShards) {
         assertThat(status.shards().get(shard).ownerAlive()).isTrue();
-        assertThat(status.picture().shards().get(shard).lagMillis()).as("lag of shard %d at %s", shard, machine).isLessThan(2_000);
+        assertThat(status.picture().shards().get(shard).lagMillis())
+            .as("lag of shard %d at %s", shard, machine)
+            .isLessThan(2_000);
         assertThat(ScriptedCluster.getStatus(outsider).shards().get(shard).ownerAlive()).isFalse();
       }
     }
@@ -91,14 +100,17 @@ class SiteTest {
   @Test
   void impairedOwnerOfAConnectedSiteIsStillReplaced() {
     startCluster("SSS");
-    script.cluster.getMachines().stream().skip(2).forEach(other -> script.addCut(SimulatedNetwork.Cut.createBetween(0, other.postId)));
+    script.cluster.getMachines().stream()
+        .skip(2)
+        .forEach(other -> script.addCut(SimulatedNetwork.Cut.createBetween(0, other.postId)));
 
     script.runForMillis(5_000);
     assertSavedAndShown(outsider, homeShards.get(0), List.of(outsider));
     assertThat(getHomeGrants().get(0).owner().postId()).isNotZero();
   }
 
-  @Test void memberLostInACutOffSiteStopsItsGroupsUntilTheQuorumReturns() {
+  @Test
+  void memberLostInACutOffSiteStopsItsGroupsUntilTheQuorumReturns() {
     startCluster("SSS");
     cutOffSite();
     homeShards.forEach(shard -> assertSavedAndShown(site.get(1), shard, site));
@@ -107,7 +119,8 @@ class SiteTest {
     site.get(0).crashProcess();
     script.runForMillis(30_000);
     for (int shard : homeShards) {
-      assertThat(submitReport(site.get(1), shard)).isInstanceOfAny(Result.Refused.class, Result.Unknown.class);
+      assertThat(submitReport(site.get(1), shard))
+          .isInstanceOfAny(Result.Refused.class, Result.Unknown.class);
     }
     assertThat(getHomeGrants()).isEqualTo(grants);
 
@@ -142,7 +155,8 @@ class SiteTest {
     site.forEach(Machine::crashProcess);
     script.runForMillis(10_000);
     for (int shard = 0; shard < script.cluster.settings.getShardCount(); shard++) {
-      assertThat(submitReport(outsider, shard)).isInstanceOf(homeShards.contains(shard) ? Result.Refused.class : Result.Saved.class);
+      assertThat(submitReport(outsider, shard))
+          .isInstanceOf(homeShards.contains(shard) ? Result.Refused.class : Result.Saved.class);
     }
     assertThat(getHomeGrants()).isEqualTo(grants);
 
@@ -151,7 +165,10 @@ class SiteTest {
   }
 
   private void waitForSiteGroups() {
-    long fastCount = script.cluster.layout.linkClasses().subList(0, site.size()).stream().filter(LinkClass.SATELLITE::equals).count();
+    long fastCount =
+        script.cluster.layout.linkClasses().subList(0, site.size()).stream()
+            .filter(LinkClass.SATELLITE::equals)
+            .count();
     long minMemberCount = fastCount > 2 ? 3 : 2;
     script.cluster.scheduler.runUntil(
         () -> site.stream().allMatch(home -> isAtHome(home, minMemberCount)), 100, 60_000);
@@ -163,7 +180,9 @@ class SiteTest {
 
   private boolean isAtHome(Machine home, long minMemberCount) {
     Grant grant = script.cluster.getGrant(getHomeShard(home));
-    return isInsideSite(grant) && grant.owner().postId() == home.postId && grant.getMembers().size() >= minMemberCount;
+    return isInsideSite(grant)
+        && grant.owner().postId() == home.postId
+        && grant.getMembers().size() >= minMemberCount;
   }
 
   private void cutOffSite() {
@@ -189,7 +208,8 @@ class SiteTest {
 
   private Result submitReport(Machine ingress, int shard) {
     script.runForMillis(50);
-    return script.awaitResult(script.workload.submitReport(ingress, script.workload.getTrackId(shard, 100)));
+    return script.awaitResult(
+        script.workload.submitReport(ingress, script.workload.getTrackId(shard, 100)));
   }
 
   private void assertSavedAndShown(Machine ingress, int shard, List<Machine> viewers) {
@@ -200,10 +220,13 @@ class SiteTest {
       script.runUntil(
           viewer + " shows shard " + shard,
           () -> {
-            TrackState track = viewer.getProcess().getPicture().get(script.workload.getTrackId(shard, 100));
+            TrackState track =
+                viewer.getProcess().getPicture().get(script.workload.getTrackId(shard, 100));
             return track != null && track.version() >= ((Result.Saved) result).version();
           });
     }
-    assertThat(script.cluster.scheduler.getMillis()).as("time at which shard %d is shown", shard).isLessThan(deadlineMillis);
+    assertThat(script.cluster.scheduler.getMillis())
+        .as("time at which shard %d is shown", shard)
+        .isLessThan(deadlineMillis);
   }
 }

@@ -83,7 +83,9 @@ final class AdminEndpoints {
                 "public_key",
                 "link_kbps",
                 "voter",
-                "failure_domain", "site", "network",
+                "failure_domain",
+                "site",
+                "network",
                 "preferred_standbys"),
             this::parseAddPost),
         createRoute(
@@ -300,7 +302,9 @@ final class AdminEndpoints {
                 Objects.requireNonNullElse(JsonBodies.findText(body, "failure_domain"), name),
                 getStrings(body, "preferred_standbys"),
                 false)
-            .withBearers(getNetwork(body), List.of()).withSite(getSite(body))); }
+            .withBearers(getNetwork(body), List.of())
+            .withSite(getSite(body)));
+  }
 
   private static String getSite(JsonNode body) {
     try {

@@ -169,7 +169,8 @@ final class StatusDocument {
         .put("relay", findPostName(status, peer.relayId()))
         .put("round_trip_ms", peer.roundTripMillis())
         .put("lag_ms", peer.lagMillis())
-        .put("failure_domain", member.failureDomain()).put("site", member.site().isEmpty() ? null : member.site())
+        .put("failure_domain", member.failureDomain())
+        .put("site", member.site().isEmpty() ? null : member.site())
         .put("owned_track_count", 0)
         .put("owned_shard_count", 0)
         .put("standby_shard_count", 0);

@@ -155,7 +155,8 @@ public record ClusterFile(
         table.getBoolean("retired", false),
         table.getBoolean("pending_voter", false),
         table.getString("network", ""),
-        Bearers.readTables(table), table.getString("site", ""));
+        Bearers.readTables(table),
+        table.getString("site", ""));
   }
 
   String formatToml() {
@@ -193,8 +194,10 @@ public record ClusterFile(
           .addValue("failure_domain", post.failureDomain())
           .addValue("preferred_standbys", post.preferredStandbys())
           .addValue("retired", post.retired());
-      if (!post.site().isEmpty()) { writer.addValue("site", post.site()); }
- if (post.pendingVoter()) {
+      if (!post.site().isEmpty()) {
+        writer.addValue("site", post.site());
+      }
+      if (post.pendingVoter()) {
         writer.addValue("pending_voter", true);
       }
       String currentAddress = addressesByPostName.getOrDefault(post.name(), post.address());

@@ -29,7 +29,8 @@ public record PostSpec(
     String dataDirectory,
     List<String> hostNames,
     String network,
-    List<Bearer> backupBearers, String site) {
+    List<Bearer> backupBearers,
+    String site) {
   public static final int DEFAULT_LINK_KBPS = 10_000;
   public static final int MIN_LINK_KBPS = 16;
   public static final int MAX_LINK_KBPS = 100_000_000;
@@ -42,7 +43,8 @@ public record PostSpec(
   /** Returns {@code site} if it is empty or a valid name. */
   public static String checkSite(String site) {
     if (!site.matches("([a-z][a-z0-9-]{0,31})?")) {
-      throw new IllegalArgumentException("expected a site of up to 32 lower-case letters, digits or '-', starting with a letter");
+      throw new IllegalArgumentException(
+          "expected a site of up to 32 lower-case letters, digits or '-', starting with a letter");
     }
     return site;
   }
@@ -59,7 +61,10 @@ public record PostSpec(
         failureDomain,
         preferredStandbys,
         dataDirectory,
-        hostNames, network, backupBearers, site);
+        hostNames,
+        network,
+        backupBearers,
+        site);
   }
 
   /** Returns the base URL at which a client reaches the HTTP API. */
@@ -92,6 +97,7 @@ public record PostSpec(
             failureDomain,
             preferredStandbys,
             false)
-        .withBearers(network, backupBearers).withSite(site);
+        .withBearers(network, backupBearers)
+        .withSite(site);
   }
 }

@@ -157,7 +157,8 @@ public final class RosterFile {
         table.getString("data_dir", "data"),
         hostNames,
         table.hasKey("network") ? table.parseString("network", Bearers::checkNetwork) : "",
-        Bearers.readRosterTables(table, peerAddress), table.hasKey("site") ? table.parseString("site", PostSpec::checkSite) : "");
+        Bearers.readRosterTables(table, peerAddress),
+        table.hasKey("site") ? table.parseString("site", PostSpec::checkSite) : "");
   }
 
   private static void checkPorts(TomlTable table, PostSpec post, List<PostSpec> earlierPosts) {

@@ -25,7 +25,8 @@ public final class MarkedTracks {
     if (track.dropped()) {
       attributesById.remove(track.id());
     } else if (previous == null || previous.dropped() || previous.attributes() != attributes) {
-      boolean isMarked = attributes.isAlert() || Boolean.TRUE.equals(attributes.values().exercise());
+      boolean isMarked =
+          attributes.isAlert() || Boolean.TRUE.equals(attributes.values().exercise());
       attributesById.compute(track.id(), (trackId, held) -> isMarked ? attributes : null);
     }
   }

@@ -34,19 +34,27 @@ public final class DistressSignals {
     void onCancellation(String trackId, @Nullable AlertKind kind, long timeMillis, boolean isDated);
 
     /** Returns the emergency that the sender has raised and the picture still shows, or null. */
-    default @Nullable Alert findShownEmergency(String trackId) { return null; }
+    default @Nullable Alert findShownEmergency(String trackId) {
+      return null;
+    }
   }
 
   private final Map<String, State> statesByTrack = new LruMap<>(MAX_TRACK_COUNT);
 
   /** Returns the track's signal, or null. */
-  @Nullable Distress getSignal(String trackId, Output sink) { State state = findState(trackId, sink); return state == null ? null : state.distress(); }
+  @Nullable Distress getSignal(String trackId, Output sink) {
+    State state = findState(trackId, sink);
+    return state == null ? null : state.distress();
+  }
 
   /** Only the picture has a signal that was last heard before this process started. */
   private @Nullable State findState(String trackId, Output sink) {
     State state = statesByTrack.get(trackId);
     Alert alert = state == null ? sink.findShownEmergency(trackId) : null;
-    return alert == null ? state : new State(Distress.fromDetail(alert.detail()), alert.statedAtMillis(), alert.statedAtMillis());
+    return alert == null
+        ? state
+        : new State(
+            Distress.fromDetail(alert.detail()), alert.statedAtMillis(), alert.statedAtMillis());
   }
 
   /** Reads a message that states {@code distress}, or if that is null, that there is none. */
@@ -56,7 +64,9 @@ public final class DistressSignals {
       Description description,
       long timeMillis,
       boolean isDated,
-      Output sink) { State state = distress == null ? findState(trackId, sink) : statesByTrack.get(trackId); long elapsedMillis = state == null ? Long.MAX_VALUE : timeMillis - state.statedAtMillis();
+      Output sink) {
+    State state = distress == null ? findState(trackId, sink) : statesByTrack.get(trackId);
+    long elapsedMillis = state == null ? Long.MAX_VALUE : timeMillis - state.statedAtMillis();
     // A delayed message is obsolete. A larger step back comes from a wrong clock.
     if (elapsedMillis < 0 && elapsedMillis > -VALIDITY_MILLIS) {
       return;

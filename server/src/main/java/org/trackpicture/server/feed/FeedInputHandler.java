@@ -160,7 +160,8 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   @Override
   public @Nullable Alert findShownEmergency(String trackId) {
     for (Alert alert : services.fanOut().getMarkedTracks().getAttributes(trackId).alerts()) {
-      if (alert.kind() == AlertKind.EMERGENCY && alert.source().equals(resolveSource(trackId, Description.NONE))) {
+      if (alert.kind() == AlertKind.EMERGENCY
+          && alert.source().equals(resolveSource(trackId, Description.NONE))) {
         return alert;
       }
     }

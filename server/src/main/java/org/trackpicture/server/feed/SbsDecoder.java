@@ -108,7 +108,8 @@ final class SbsDecoder extends FeedDecoder {
             : squawked;
     if (distress != null
         || values.squawk() != null
-        || (values.hasEmergencyFlag() != null && signals.getSignal(trackId, sink) == Distress.GENERAL)) {
+        || (values.hasEmergencyFlag() != null
+            && signals.getSignal(trackId, sink) == Distress.GENERAL)) {
       signals.reportSignal(
           trackId, distress, describeAircraft(trackId, values.squawk()), timeMillis, isDated, sink);
     }

@@ -38,6 +38,15 @@ class RosterFileTest {
   }
 
   @Test
+  void siteIsOptionalAndMustBeAName() throws IOException {
+    assertThat(loadRoster(ROSTER + "site = 'north'").posts())
+        .extracting(post -> post.toRosterPost(0, "").toVoter().site())
+        .containsExactly("", "north");
+    assertThatThrownBy(() -> loadRoster(ROSTER + "site = 'North Hill'"))
+        .hasMessageContaining("expected a site of up to 32");
+  }
+
+  @Test
   void postOffLoopbackUsesTlsAndBindsTheWildcardAddress() throws IOException {
     ClusterSpec spec = loadRoster(ROSTER.replace("127.0.0.1", "2001:db8::1"));
     assertThat(spec.posts().get(0).getUrl(spec.tls())).isEqualTo("https://[2001:db8::1]:8443");

@@ -43,7 +43,7 @@ class FeedRestartTest {
 
   @BeforeEach
   void startPost() throws IOException {
- post.fanOut.startThread(post);
+    post.fanOut.startThread(post);
     auditLog = new AuditLog(directory.resolve("audit.log"));
   }
 
@@ -66,16 +66,17 @@ class FeedRestartTest {
 
   @Test
   void ordinaryStatusEndsTheAlertOfABeacon() {
-    sendMessage("ais", FeedProtocol.AIS, createStatusSentence(1, 14));
+    sendMessage("ais", FeedProtocol.AIS, createStatusSentence(14));
     assertThat(getMarks(BEACON_ID).alerts()).hasSize(1);
 
-    sendMessage("ais", FeedProtocol.AIS, createStatusSentence(2, 0));
+    sendMessage("ais", FeedProtocol.AIS, createStatusSentence(0));
     assertThat(getMarks(BEACON_ID).alerts()).isEmpty();
   }
 
   @Test
   void ordinarySquawkKeepsAnEmergencyThatNoTransponderRaised() {
-    sendMessage("first", FeedProtocol.COT, CotDecoderTest.createEvent(AIRCRAFT_ID, "b-a-o-tbl", ""));
+    sendMessage(
+        "first", FeedProtocol.COT, CotDecoderTest.createEvent(AIRCRAFT_ID, "b-a-o-tbl", ""));
     sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,1234,0,0,0,");
 
     assertThat(getMarks(AIRCRAFT_ID).alerts()).hasSize(1);
@@ -89,7 +90,15 @@ class FeedRestartTest {
     assertThat(getMarks("own").values().exercise()).isTrue();
 
     sendMessage("cot", FeedProtocol.COT, event.replace("08:00:00", "08:00:01"));
-    assertThat(post.fanOut.findTrack("own", false).join().orElseThrow().attributes().values().exercise()).isFalse();
+    assertThat(
+            post.fanOut
+                .findTrack("own", false)
+                .join()
+                .orElseThrow()
+                .attributes()
+                .values()
+                .exercise())
+        .isFalse();
     assertThat(getMarks("own")).isEqualTo(Attributes.NONE);
   }
 
@@ -102,8 +111,9 @@ class FeedRestartTest {
     assertThat(((Request.Report) post.requests.get(1)).description().exercise()).isNull();
   }
 
-  private static String createStatusSentence(int second, int status) {
-    String bits = AisSentences.encodePosition(970_010_001, 54, 18, 10, 0, second);
+  /** Has no fix, because {@link FakePost} ignores an alert with the time of a position. */
+  private static String createStatusSentence(int status) {
+    String bits = AisSentences.encodePosition(970_010_001, 91, 181, 1023, 3600, 63);
     return AisSentences.createSentences(AisSentences.replaceField(bits, 38, 4, status))[0];
   }
 
@@ -117,14 +127,26 @@ class FeedRestartTest {
     post.nowMillis += 1_000;
     EmbeddedChannel channel = new EmbeddedChannel();
     new FeedInputHandler(
-            new FeedServices(post, post.fanOut, new AccessControl(token -> null, auditLog), new PostMetrics(post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of()))),
+            new FeedServices(
+                post,
+                post.fanOut,
+                new AccessControl(token -> null, auditLog),
+                new PostMetrics(post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of()))),
             protocol,
             protocol.createDecoder(TimeParser.DEFAULT, ""),
-            new FeedSubmitter(post, (trackId, facts) -> false, FakePost.SETTINGS, Accuracy.NONE, new FeedCounters(feedName, "test"), channel.eventLoop()),
+            new FeedSubmitter(
+                post,
+                (trackId, facts) -> false,
+                FakePost.SETTINGS,
+                Accuracy.NONE,
+                new FeedCounters(feedName, "test"),
+                channel.eventLoop()),
             new Credential("feed:" + feedName, Role.SENSOR),
             new FeedSenders(feedName, "kestrel", false, FeedSenders.Scope.CONNECTION),
             new BacklogDetector())
-        .decodeInput(Unpooled.copiedBuffer(message, StandardCharsets.UTF_8), new InetSocketAddress(InetAddress.getLoopbackAddress(), 1));
+        .decodeInput(
+            Unpooled.copiedBuffer(message, StandardCharsets.UTF_8),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 1));
     channel.advanceTimeBy(1, TimeUnit.SECONDS);
     channel.runPendingTasks();
     post.fanOut.findTrack("", false).join();
