@@ -10,9 +10,7 @@ could save almost nothing. `site` is therefore mainly a placement rule, and chan
   second standbys. The last post of a site takes standbys outside, because it could save nothing otherwise.
 - **A post that is catching up counts as outside,** so that a stalled shard does not wait for it.
 - **Any other group's first standby is outside its owner's site,** so the loss of one site leaves a member.
-- **A backup bearer is the weakest constraint.** The second standby supplies it, within its limit on the share of reports. Without that limit,
-  a single equipped post would join every group. With one standby, that standby supplies it.
-- Without sites and backup bearers, all candidates violate the new constraints equally, and an empty `site` is not encoded.
+- Without sites, all candidates meet the new constraint equally, and an empty `site` is not encoded.
 
 ## What placement alone did not give
 
@@ -26,6 +24,12 @@ could save almost nothing. `site` is therefore mainly a placement rule, and chan
 
 The last rule cannot see a `force-recover` elsewhere, as the guarantees state for any cut-off group. The post's state stays `cut_off`,
 and its overall lag is that of the shards outside.
+
+## A backup bearer in each group: not landed
+
+`experiments/backup-bearer-placement.patch` applies to the commit that adds it. The second standby supplies the bearer, within its limit on
+the share of reports, so that a single equipped post does not join every group. Its placement tests pass. With it,
+`BearerTest.failoverUnderLoad...` measured a lag of 3,000 ms against a bound of less than 3,000 ms, and the cause was not investigated.
 
 ## Not tested
 

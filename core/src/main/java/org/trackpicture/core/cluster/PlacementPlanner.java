@@ -272,8 +272,7 @@ public final class PlacementPlanner {
                   .filter(Objects::nonNull)
                   .collect(Collectors.toSet()),
               roster.isMember(relayId) ? relayId : NO_POST,
-              post.site(),
-              !post.backupBearers().isEmpty()));
+              post.site()));
     }
     List<ShardDemand> shards =
         IntStream.range(0, settings.getShardCount())

@@ -19,9 +19,8 @@ public record Candidate(
     String failureDomain,
     Set<Integer> preferredIds,
     int relayId,
-    String site,
-    boolean hasBackupBearer) {
-  /** Creates a post that has no site and one bearer. */
+    String site) {
+  /** Creates a post that has no site. */
   public Candidate(
       Health health,
       boolean radio,
@@ -40,8 +39,7 @@ public record Candidate(
         failureDomain,
         preferredIds,
         relayId,
-        "",
-        false);
+        "");
   }
 
   /** Whether a post can hold roles. */
@@ -70,8 +68,7 @@ public record Candidate(
         failureDomain,
         preferredIds,
         relayId,
-        site,
-        hasBackupBearer);
+        site);
   }
 
   boolean sharesSiteWith(Candidate other) {

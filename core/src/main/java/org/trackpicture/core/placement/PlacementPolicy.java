@@ -289,11 +289,6 @@ public final class PlacementPolicy {
                     isHolder,
                     post.sharesSiteWith(owner)
                         && post.sharesSiteWith(posts.get(standbyIds[shard]))))
-            + Violation.NO_BACKUP_BEARER.weighIf(
-                !owner.hasBackupBearer()
-                    && !posts.get(standbyIds[shard]).hasBackupBearer()
-                    && !(post.hasBackupBearer()
-                        && share <= (isHolder ? 1 : ADMISSION_FRACTION) * maxShare))
             + Violation.NOT_PREFERRED.weighIf(!isPreferred(ownerId, postId))
             + Violation.SAME_FAILURE_DOMAIN.weighIf(
                 post.failureDomain().equals(owner.failureDomain())
@@ -396,8 +391,6 @@ public final class PlacementPolicy {
             + Violation.NOT_PREFERRED.weighIf(!isPreferred(ownerId, postId))
             + Violation.WRONG_SITE.weighIf(
                 isInWrongSite(demand, postId, isHolder, post.sharesSiteWith(owner)))
-            + Violation.NO_BACKUP_BEARER.weighIf(
-                state.standbyCount() == 1 && !owner.hasBackupBearer() && !post.hasBackupBearer())
             + Violation.LINK_CLASS.weighIf(post.radio() != needsRadio)
             + Violation.SAME_FAILURE_DOMAIN.weighIf(
                 post.failureDomain().equals(owner.failureDomain()))

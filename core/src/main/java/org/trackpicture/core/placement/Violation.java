@@ -2,8 +2,7 @@ package org.trackpicture.core.placement;
 
 /** The constraints that a choice can break. Each outweighs all earlier ones, and any cost. */
 enum Violation {
-  /** No member of the group would have a second bearer. */
-  NO_BACKUP_BEARER,
+
   /** The post's link would be too full, or its loss would interrupt too many reports. */
   EXCESS_LOAD,
   NOT_PREFERRED,

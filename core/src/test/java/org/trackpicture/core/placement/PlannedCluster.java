@@ -24,7 +24,6 @@ final class PlannedCluster {
     Set<Integer> preferredIds = Set.of();
     int relayId = NO_POST;
     String site = "";
-    boolean hasBackupBearer;
 
     boolean isRadio() {
       return linkKbps < 1_000;
@@ -129,8 +128,7 @@ final class PlannedCluster {
                             post.failureDomain,
                             post.preferredIds,
                             post.relayId,
-                            post.site,
-                            post.hasBackupBearer))
+                            post.site))
                 .toList(),
             shards.stream()
                 .map(

@@ -11,7 +11,7 @@ import org.trackpicture.core.placement.Candidate.Health;
 import org.trackpicture.core.placement.PlannedCluster.Post;
 import org.trackpicture.core.placement.PlannedCluster.Shard;
 
-/** The placement rules for sites and backup bearers. */
+/** The placement rules for sites. */
 class SitePlacementTest {
   private static List<Post> getMembers(PlannedCluster cluster, Shard shard) {
     return Stream.of(shard.ownerId, shard.standbyId, shard.secondStandbyId)
@@ -74,35 +74,5 @@ class SitePlacementTest {
     posts.get(1).health = Health.STABLE;
     applyUntilStable(cluster);
     assertThat(getMembers(cluster, home)).map(post -> post.id).containsExactly(0, 1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void eachGroupHasAPostWithABackupBearer(int standbyCount) {
-    PlannedCluster cluster = PlannedCluster.createField(1);
-    cluster.standbyCount = standbyCount;
-    cluster.posts.subList(0, 8).forEach(post -> post.hasBackupBearer = true);
-    applyUntilStable(cluster);
-
-    for (Shard shard : cluster.shards) {
-      assertThat(getMembers(cluster, shard)).anyMatch(post -> post.hasBackupBearer);
-    }
-  }
-
-  @Test
-  void onlyPostWithABackupBearerDoesNotJoinEveryGroup() {
-    PlannedCluster cluster = PlannedCluster.createField(1);
-    cluster.standbyCount = 2;
-    Post equipped = cluster.posts.get(0);
-    equipped.hasBackupBearer = true;
-    applyUntilStable(cluster);
-
-    int totalRate = cluster.shards.stream().mapToInt(shard -> shard.updatesPerSecond).sum();
-    assertThat(
-            cluster.shards.stream()
-                .filter(shard -> getMembers(cluster, shard).contains(equipped))
-                .mapToInt(shard -> shard.updatesPerSecond)
-                .sum())
-        .isBetween(totalRate / 4, totalRate / 2);
   }
 }
