@@ -40,6 +40,7 @@ class FeedRestartTest {
   @TempDir Path directory;
   private final FakePost post = new FakePost();
   private AuditLog auditLog;
+  private int messageCount;
 
   @BeforeEach
   void startPost() throws IOException {
@@ -124,7 +125,7 @@ class FeedRestartTest {
   }
 
   private void sendMessage(String feedName, FeedProtocol protocol, String message) {
-    post.nowMillis += 1_000;
+    post.nowMillis = FakePost.NOW_MILLIS + 1_000L * ++messageCount;
     EmbeddedChannel channel = new EmbeddedChannel();
     new FeedInputHandler(
             new FeedServices(
