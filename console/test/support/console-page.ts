@@ -8,6 +8,8 @@ import { createPage } from "./browser";
 
 const TIMEOUT_MILLIS = 60_000;
 const POLL_INTERVAL_MILLIS = 50;
+const NETWORK_CHANGE_ERROR = "net::ERR_NETWORK_CHANGED";
+const MAX_LOAD_ATTEMPT_COUNT = 5;
 /** What Chromium and Firefox log by themselves when a post is down. */
 const NETWORK_FAILURE =
   /^(Failed to load resource|WebSocket connection|Firefox can’t establish a connection|The connection to ws|Cross-Origin Request Blocked.*did not succeed)/;
@@ -68,8 +70,26 @@ export class ConsolePage {
         static now() { return RealDate.now() + 3 * 365 * 86400000; }
       };
     }`);
-    await consolePage.page.goto(url);
+    await consolePage.loadPage(url);
     return consolePage;
+  }
+
+  /** Chromium aborts its requests when another lab adds or removes a network interface. */
+  private async loadPage(url: string): Promise<void> {
+    const abortedUrls: string[] = [];
+    this.page.on("requestfailed", (request) => {
+      if (request.failure()?.errorText === NETWORK_CHANGE_ERROR) abortedUrls.push(request.url());
+    });
+    for (let attemptCount = 1; ; attemptCount++) {
+      await this.page.goto(url).catch((error: unknown) => {
+        if (!String(error).includes(NETWORK_CHANGE_ERROR)) throw error;
+        abortedUrls.push(url);
+      });
+      if (abortedUrls.length === 0) return;
+      assert.ok(attemptCount < MAX_LOAD_ATTEMPT_COUNT, `aborted: ${abortedUrls.join()}`);
+      await this.page.goto("about:blank");
+      abortedUrls.length = 0;
+    }
   }
 
   async getText(selector: string): Promise<string> {
