@@ -192,8 +192,9 @@ public final class Sequencer {
     if (!isMoved || !(request instanceof Request.Report) || report == null || report.isAlert()) {
       batch.addEffect(request, saved.version());
     }
-    // A copy with an earlier receipt can show that a removal has ended its alert.
-    if (request instanceof Request.Report && state.dropped()) {
+    // A request that precedes a removal can end an alert, and so make a tombstone.
+    if ((request instanceof Request.Report || request instanceof Request.ManualEntry)
+        && state.dropped()) {
       return VersionWriter.createSuperseded(state);
     }
     return report == null || AccuracyRounding.canRoundTo(report, state.observation(), precision)

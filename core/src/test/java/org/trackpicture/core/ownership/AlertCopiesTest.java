@@ -231,6 +231,24 @@ class AlertCopiesTest extends SequencedTrack {
   }
 
   @Test
+  void manualEntryBeforeADropIsSupersededAtAnExpiredAlert() {
+    submitRequest(createReport(490));
+    submitRequest(new Request.Drop(ID, 100, createOrigin(590), 0, Set.of()));
+    submitRequest(
+        createReport(
+            500,
+            SENSOR,
+            new Description(null, null, null, "b-a-o-tbl"),
+            Quality.NONE.withValidity(1)));
+    expireTracksAt(2_301);
+    assertThat(getState().isExpired()).isTrue();
+
+    assertThat(submitRequest(createEntry(580))).isInstanceOf(Result.Superseded.class);
+    assertThat(getState().dropped()).isTrue();
+    assertThat(getAttributes().alerts()).isEmpty();
+  }
+
+  @Test
   @ExpectedFailure(bug = "tombstone-forgets-position", message = "position after the revival")
   void lateAlertRevivesADroppedTrackAtItsLatestPosition() {
     submitRequest(createReport(1));
