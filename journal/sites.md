@@ -33,4 +33,5 @@ the share of reports, so that a single equipped post does not join every group. 
 
 ## Not tested
 
-Sites have run only in scripted simulations, without load. The random simulations have no sites, and no real posts have run with one.
+No site has run under load, and the random simulations have none. One manual run on five real posts cut off a site of two for 12 s: it saved
+its home tracks with a lag of at most 289 ms, the majority refused them, and it showed one of them after the outage.
