@@ -29,3 +29,26 @@ middle is found only by the read. The versions then have `after_gap`, but the he
 ## Measurements
 
 `trackpicture benchmark-codec --case history` records an hour, and reads it from the page cache, without HTTP.
+Its feed has no expiry, so the picture grows from 60,000 to 90,000 tracks. Each row is one run on three cores of an overloaded machine. Reads
+are the median and the maximum of 21, and the tracks are the most frequent ones.
+
+| Layout | Bytes per update | Core | One track's hour | A picture |
+| --- | --- | --- | --- | --- |
+| 512 buckets, segments of 2 million updates | 3.61 | 0.030 | 503 ms, 1,457 ms | 1.0 s, 1.7 s |
+| 256 buckets | 3.41 | 0.029 | 493 ms, 915 ms | 0.9 s, 1.5 s |
+| 256 buckets, segments by the picture's size, no sort for one track | 3.47 | 0.028 | 201 ms, 418 ms | 0.6 s, 1.0 s |
+
+The first two rows shared their cores with each other and with a compiler, so they do not show the last changes' own gain. Three more
+processes read the last row's files in 195 to 200 ms at the median, and in 331 to 355 ms the first time. **The target for one track is thus
+only reached, and is missed by a first read.** The cost on real posts under load, and reads from a cold disk, were not measured.
+
+- I overlooked the encoders' memory. Each takes 0.1 MB, half of it in the tables for first states: 52 MB with 512 buckets, and about 26 MB with
+  256, which was chosen for that reason. A read of a picture needs as much while it runs. Restarting the models after a segment's first
+  picture saved only 1 MB, because new tracks fill the tables again. Smaller tables would allow 512 buckets, and halve a track's decoding.
+- A small picture gets fewer buckets. A post's first segment can start empty, and its 2 million updates in 16 buckets then added half to
+  the work for a track's hour. A segment's length therefore follows its first picture too.
+
+## The console
+
+A playback is a second picture in the worker, which is loaded whole for each time. The live stream continues, and feeds the banners. Loading
+a period of versions would play more smoothly, but a minute of the brigade's load is 300 MB of JSON.

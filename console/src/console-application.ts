@@ -32,6 +32,8 @@ import { MeasureTool } from "./ui/measure-tool";
 import { showOperationCards } from "./ui/operation-cards";
 import { OutboxPanel } from "./ui/outbox-panel";
 import { PageOrigin } from "./ui/page-origin";
+import { PlaybackBar } from "./ui/playback-bar";
+import { RecordedTrail } from "./ui/recorded-trail";
 import { Selection } from "./ui/selection";
 import { listenForShortcuts } from "./ui/shortcuts";
 import { StatusBar } from "./ui/status-bar";
@@ -67,6 +69,11 @@ export class ConsoleApplication {
   });
   private readonly selection = new Selection(this.store, this.map);
   private readonly measureTool = new MeasureTool(this.map);
+  private readonly recordedTrail = new RecordedTrail();
+  private readonly playback = new PlaybackBar(
+    () => this.clock.getTimeMillis(),
+    () => this.requestPlayback(),
+  );
   private readonly filterPanel = new FilterPanel(this.store, this.map);
   private readonly listPanel: ListPanel = new ListPanel(this.store, {
     onSelect: (trackId) => {
@@ -144,7 +151,11 @@ export class ConsoleApplication {
       "/": () => getElement("search", HTMLInputElement).select(),
       f: () => this.selection.toggleFollowing(),
       m: () => this.toggleMeasuring(),
-      ...(role !== "viewer" && { n: () => this.manualTrackForm.focusForm() }),
+      ...(role !== "viewer" && {
+        n: () => {
+          if (!this.playback.isActive) this.manualTrackForm.focusForm();
+        },
+      }),
       Escape: () => this.onEscape(),
     });
     showOperationCards(this.tracker);
@@ -173,6 +184,19 @@ export class ConsoleApplication {
       source: this.session.isRevoked ? null : { url, token, post: this.session.status.post },
       filter: this.store.state.filter,
     });
+    if (this.session.isRevoked) this.playback.close();
+    else this.requestPlayback();
+  }
+
+  private requestPlayback(): void {
+    const { url, token } = this.session.client;
+    const { timeMillis } = this.playback;
+    const isLive = timeMillis === null || this.session.isRevoked;
+    this.worker.sendCommand({
+      type: "playback",
+      request: isLive ? null : { url, token, timeMillis },
+    });
+    this.worker.invalidateScene();
   }
 
   private moveToPost(name: string): void {
@@ -210,7 +234,7 @@ export class ConsoleApplication {
     this.demoOffer.refreshStatus();
     this.tracker.reopenQueuedReports(status.post);
     void this.outbox.refreshEntries(this.session.client, status);
-    void this.selection.checkFilteredTrack(this.session.client);
+    if (!this.playback.isActive) void this.selection.checkFilteredTrack(this.session.client);
     if (status.base_map_url)
       this.map.setBaseMapUrl(new URL(status.base_map_url, this.session.client.url).href);
   }
@@ -264,6 +288,8 @@ export class ConsoleApplication {
   }
 
   private onBannerAction(action: BannerAction, trackId?: string): void {
+    // Every banner is about the present.
+    this.playback.close();
     if (action === "show_cluster") this.store.updateState({ showsCluster: true });
     else if (action === "show_outbox") this.outboxPanel.setOpen(true);
     else if (action === "acknowledge") this.clusterLog.setLostPostsAcknowledged(true);
@@ -315,6 +341,8 @@ export class ConsoleApplication {
     };
     const postCondition = getPostCondition(inputs);
     this.banners.showConditions(getConditions(inputs), timeMillis, scene.health.phase === "live");
+    this.playback.showState(scene.playback, capitalizeText(session.status.post));
+    getElement("playback-toggle", HTMLButtonElement).disabled = this.manualTrackForm.isOpen;
     this.statusBar.showScene(scene, session, getMapCondition(inputs) ?? postCondition, timeMillis);
     if (showsCluster)
       showCluster(session, clusterLog.state.events, (name, url) =>
@@ -322,14 +350,19 @@ export class ConsoleApplication {
           ? this.moveToPost(name)
           : this.pageOrigin.replacePage(name),
       );
-    this.map.showScene(scene, filter.area);
+    this.map.showScene(
+      session.isRevoked ? scene : this.recordedTrail.extendScene(scene, session.client, timeMillis),
+      filter.area,
+    );
     this.measureTool.showTracks(scene.measuredTracks);
     this.outboxPanel.showEntries(session.status.post);
     this.filterPanel.showState();
     this.pageOrigin.showViewLink();
     this.listPanel.showPage(scene.list, scene.selectedId);
     // A scene that was built for an earlier selection must not fill the panel of this one.
-    if (scene.selectedId === selectedId) {
+    if (scene.selectedId === selectedId && scene.playback) {
+      this.selection.showScene(scene, [], scene.playback.timeMillis);
+    } else if (scene.selectedId === selectedId) {
       if (scene.selected) this.amendForm.showTrack(scene.selected.track);
       this.manualTrackForm.showScene(scene);
       this.selection.showScene(scene, session.status.shards, timeMillis);
@@ -343,6 +376,7 @@ export class ConsoleApplication {
       this.tracker.entries.some(isOpen) ||
       scene.contacts.retainedCount > 0 ||
       this.manualTrackForm.isOpen ||
+      this.playback.isActive ||
       this.amendForm.hasInput;
     this.pageOrigin.replacePageIfRequired(!postCondition && !hasOpenWork);
   }

@@ -1,8 +1,17 @@
 import type { Operation } from "./operation";
-import type { DemoStatus, OutboxEntry, PostStatus, SavedTrack, UpdateResult } from "./types";
+import type {
+  DemoStatus,
+  OutboxEntry,
+  PostStatus,
+  RecordedTrack,
+  SavedTrack,
+  UpdateResult,
+} from "./types";
 
 /** A post answers every update within 5 s; the rest is for a slow link. */
 const REQUEST_TIMEOUT_MILLIS = 10_000;
+/** A whole picture is about 15 MB. */
+const HISTORY_TIMEOUT_MILLIS = 60_000;
 /** A filter with this prefix makes a response empty. */
 const UNUSED_ID_PREFIX = "~~~~~~~~";
 
@@ -51,6 +60,16 @@ export class PostClient {
   /** Returns null if the post's picture lacks the track. */
   findTrack(trackId: string): Promise<SavedTrack | null> {
     return this.requestIfFound("GET", `/v1/tracks/${encodeURIComponent(trackId)}`);
+  }
+
+  /** Rejects with status 404 if the post has no record of that time. */
+  getTracksAt(timeMillis: number, filter: Record<string, string>): Promise<RecordedTrack[]> {
+    return this.requestHistory("/v1/tracks", { ...filter, at: String(timeMillis) });
+  }
+
+  getVersions(trackId: string, since: number, until?: number): Promise<RecordedTrack[]> {
+    const period = { since: String(since), until: String(until ?? "") };
+    return this.requestHistory(`/v1/history/${encodeURIComponent(trackId)}`, period);
   }
 
   getOutbox(): Promise<{ entries: OutboxEntry[] }> {
@@ -104,6 +123,18 @@ export class PostClient {
     );
   }
 
+  private async requestHistory(
+    path: string,
+    query: Record<string, string>,
+  ): Promise<RecordedTrack[]> {
+    const response = await this.sendRequest(`${path}?${new URLSearchParams(query).toString()}`, {
+      headers: { Authorization: `Bearer ${this.token}` },
+      signal: AbortSignal.timeout(HISTORY_TIMEOUT_MILLIS),
+    });
+    const lines = (await response.text()).split("\n").filter(Boolean);
+    return lines.map((line) => JSON.parse(line) as RecordedTrack);
+  }
+
   private async requestIfFound<T>(method: string, path: string): Promise<T | null> {
     try {
       return await this.requestJson(method, path);
@@ -129,8 +160,8 @@ export class PostClient {
 
   private async sendRequest(path: string, options: RequestInit): Promise<Response> {
     const response = await fetch(new URL(path, this.url), {
-      ...options,
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+      ...options,
     });
     if (response.ok) return response;
     // A proxy's error response is not a problem document.

@@ -91,7 +91,7 @@ export interface TrackDetails extends TrackClaims {
   revived_at?: number;
 }
 
-interface Track extends TrackQuality, TrackDetails {
+export interface Track extends TrackQuality, TrackDetails {
   track_id: string;
   observed_at: number;
   lat: number;
@@ -116,6 +116,14 @@ export interface LocalContact extends Track {
 
 export interface SavedTrack extends Track {
   version: number;
+}
+
+/** A track from a post's history. */
+export interface RecordedTrack extends SavedTrack {
+  epoch: number;
+  owner: string;
+  unconfirmed?: true;
+  dropped?: true;
 }
 
 export interface StreamStatus {

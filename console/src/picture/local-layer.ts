@@ -1,5 +1,4 @@
 import {
-  AFFILIATIONS,
   ALERT_KINDS,
   DOMAINS,
   isHostileOrSuspect,
@@ -9,8 +8,8 @@ import {
 } from "../api/types";
 import { toWorldX, toWorldY } from "../map/viewport";
 import { getAlertTimes } from "./alert-times";
+import { getJsonAttributes, getJsonObservation } from "./json-track";
 import type { ContactSummary, DetachedMark, SceneRequest } from "./messages";
-import { AFFILIATION_AMENDED_FLAG, LABEL_AMENDED_FLAG } from "./stream-decoder";
 import { EXERCISE_TRAIT, LOCAL_TRAIT, type TrackAttributes, type TrackTable } from "./track-table";
 
 /** As at a post: a stale contact stays this long, and an alert lasts a day. */
@@ -164,7 +163,7 @@ export class LocalLayer {
     { contact, retainedFrom }: Entry,
     savedSlot: number | undefined,
   ): TrackAttributes {
-    const own = getContactAttributes(contact);
+    const own = getJsonAttributes(contact);
     if (savedSlot === undefined) return own;
     const saved = this.table.getAttributes(savedSlot);
     const isLive = this.table.present[savedSlot] === 1;
@@ -210,30 +209,8 @@ export class LocalLayer {
       return;
     }
     table.setQuality(slot, contact);
-    table.setObservation(slot, {
-      observedAt: contact.observed_at,
-      latitude: contact.lat,
-      longitude: contact.lon,
-      altitude: contact.alt_m ?? NaN,
-      speed: contact.speed_mps ?? NaN,
-      course: contact.course_deg ?? NaN,
-    });
+    table.setObservation(slot, getJsonObservation(contact));
   }
-}
-
-function getContactAttributes(contact: LocalContact): TrackAttributes {
-  return {
-    owner: "",
-    epoch: 0,
-    shard: 0,
-    label: contact.label ?? "",
-    domain: DOMAINS.indexOf(contact.domain),
-    affiliation: AFFILIATIONS.indexOf(contact.affiliation),
-    flags:
-      (contact.amended?.includes("affiliation") ? AFFILIATION_AMENDED_FLAG : 0) |
-      (contact.amended?.includes("label") ? LABEL_AMENDED_FLAG : 0),
-    details: contact,
-  };
 }
 
 function hasUnsavedAlert(contact: LocalContact): boolean {

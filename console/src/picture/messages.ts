@@ -163,7 +163,22 @@ export interface DetachedMark {
   trackPosition: Point;
 }
 
+export interface PlaybackRequest {
+  url: string;
+  token: string;
+  timeMillis: number;
+}
+
+export interface PlaybackState {
+  /** The time of the scene's tracks, also while another time is loading. */
+  timeMillis: number;
+  phase: "loading" | "shown" | "unrecorded" | "failed";
+  detail: string;
+}
+
 export interface Scene {
+  /** Present if the tracks are from the past. The summaries for banners are always live. */
+  playback?: PlaybackState;
   geometry: MapGeometry;
   /** Saved tracks that pass the filter, by age class. */
   countByAgeClass: number[];
@@ -207,6 +222,7 @@ export interface WorkerAnswers {
 
 export type WorkerCommand =
   | { type: "connect"; source: StreamSource | null; filter: TrackFilter }
+  | { type: "playback"; request: PlaybackRequest | null }
   | { type: "drop_retained"; trackId: string; timeMillis: number }
   | { type: "scene"; request: SceneRequest };
 

@@ -27,7 +27,7 @@ export class StatusBar {
     timeMillis: number,
   ): void {
     const post = capitalizeText(status.post);
-    const state = condition?.title ?? "Live";
+    const state = scene.playback ? "Playback" : (condition?.title ?? "Live");
     const title = `${scene.realAlerts.alertCount > 0 ? "ALERT · " : ""}${state} · ${post} · trackpicture`;
     if (document.title !== title) document.title = title;
     document.body.dataset.severity = condition?.severity ?? "normal";
