@@ -35,8 +35,12 @@ twice-valued update.
 | `0a96f1ec`, new clock | Isolation, one-way cuts, restart, wipe | 59,212 | 2,736 | Nothing |
 | `aaf04a6f`, track facts | Restart, isolation, wipe, pause, two restarts, partition, old disk, power loss | 139,950 | 7,350 | Finding 8 |
 | `635360ef`, groups | Two members killed and wiped (three times), isolated, paused or restarted; a whole group restarted | 124,029 | 6,579 | Radios showed 0.1% of updates late, by up to 2.4 s; one said `cut_off` for a moment |
+| `f5c55ebf` | Seven double losses, four of them with wipes; a kill on return | 147,261 | 7,388 | Two takeovers took 5.6 and 8.9 s; 0.3% of updates were late at fast posts, and 1.6% at radios |
+| `f5c55ebf` | Old disks, overlapping faults, power loss, one-way cuts, partitions, a torn log, pauses | 144,663 | 7,485 | Nothing |
 
-With groups, every shard saved again within 4.6 s of the later of two losses.
+At `635360ef`, every shard saved again within 4.6 s of the later of two losses. The last two runs had a load average of up to 140, so
+their misses do not separate the protocol from a lack of processor time. The other checks ran again at `f5c55ebf`, and the track
+history was compared with a stream across a kill.
 
 ### Findings
 
@@ -48,9 +52,10 @@ With groups, every shard saved again within 4.6 s of the later of two losses.
 | 4 | A tombstone forgets the positions that reach it, so an earlier alert revives the track at its own position. | Random histories, 1 in 932 | Open; the age is stated truly |
 | 5 | After an upgrade from 0.3.0, a sensor's new label conflicted with its old one. | Upgrade | Fixed |
 | 6 | The upgrade forgot the idempotency keys of 0.2.0. | Upgrade | Fixed |
-| 7 | A drop that arrived after a later amendment was discarded, so older claims stayed. | Random histories, 5 in 948 | Fixed |
+| 7 | A drop that arrived after a later amendment was discarded, so older claims stayed. | Random histories, 5 in 948 | Fixed, unless the drop arrives before the report that revives its track (1 in 952) |
 | 8 | A stated decision time that a post had lowered made the repetition later, so it reversed another operator's decision. | Record: six repetitions differed by a millisecond or so | Fixed |
 | 9 | After a restart, a feed does not end a squawk's alert before its 10 minutes. | Feeds | Documented |
+| 10 | After an upgrade from 0.2.0, a late copy of a cancelled alert is raised again without a mark. | Upgrade | Open; that format has no time of the cancellation |
 
 Three results follow the design and are worth knowing. Another source's stale mark ends an alert that it never saw. When the leading one of
 two radars stops, its tracks wait until the other passes them: 10.5 s for 200 m at 20 m/s. Without a stated course, they step back instead.
