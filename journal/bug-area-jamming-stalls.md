@@ -12,7 +12,14 @@ At 212.3 s the jammer moves to both standbys of the radio `finch`, which owns sh
 
 The checker also lists nine false takeovers at other times of that run. In each, a standby replaces a healthy radio owner.
 
-**Cause.** Not traced beyond these grants.
+**Cause.** An unmonitored peer is never marked silent, so `PeerLink.applyHeader` counts the datagrams that an outage removed as loss.
+That stale estimate, up to 61%, later triggers `SelfAssessment.isRadioPathJammed`. A new standby then judges a healthy radio owner
+impaired, or the radio declares itself impaired and suffers a second takeover. One false takeover was traced in full.
+
+**A fix that is not yet in the product.** `experiments/outage-is-not-loss.patch` treats a gap longer than the detector's timeout as the end of
+an outage. With it, the scenario has no violation and no false takeover, and its longest stall is 4.4 s. The test below measures 4.1 s. The
+link tests and 118 simulator tests pass; no seed sweep has run. Seed 2 of the scenario has no violation either, but one stall of 60 s,
+presumably of a wholly jammed group.
 
 **Test.** `AreaJammingTest.jammerMovesToBothStandbysOfARadio` makes such a move among 11 posts, and measures 5.8 s. It uses seed 2,
 because seeds 1 and 3 stay within the bound, at 4.1 and 3.9 s. No test shows the nine false takeovers.

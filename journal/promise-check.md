@@ -40,7 +40,8 @@ twice-valued update.
 
 At `635360ef`, every shard saved again within 4.6 s of the later of two losses. The last two runs had a load average of up to 140, so
 their misses do not separate the protocol from a lack of processor time. The other checks ran again at `f5c55ebf`, and the track
-history was compared with a stream across a kill.
+history was compared with a stream across a kill. A record of 40 s at `af19f67c`, with a load average of 40 to 75, had a double loss that
+took 5.8 s. No test shows the misses of 5.6 and 5.8 s.
 
 ### Findings
 

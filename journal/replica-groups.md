@@ -67,3 +67,10 @@ not kept: a notice after the next grant, and a lower log that replaces a higher 
 | Keep their bound with `standby_count = 1`, and have a wider one with 2 | `DegradedLinksTest` (lag 10 and 12 s), `LagLimitTest` (10 and 15 s), `LogReplicationLoadTest` (85 and 90% of the uplink), `PlacementTest` (settled in 40 and 60 s; byte ratio 2.0 and 2.5), `RadioPartitionTest` (grants known in 3.5 and 5 s) |
 | Now expected to fail, so regressions | `StallLimitTest.radioBecomesTheOnlyStandbyAfterACrash` and `linkFallStallsNoShardOutsideItsHome` (5.06 s), and the stalls of `RadioBrigadeTest.partitionViolatesNoPromise...` |
 | No longer expected to fail | The tests of `crash-without-partner`, `pair-cut-off-together`, `gray-failure-takeover`, `post-lost-during-move` and `unpublished-updates` |
+
+## At full scale
+
+[Performance](../docs/performance.md) compares this version with 0.3.0 on real processes. `brigade` is slower at radios, and `field` has 23 to 46
+stalls of over 5 s per run. Neither was traced, no test shows them, and `standby_count = 1` was not run there, so the share of the second standby is
+unknown. In `field`, the satellite uplinks peak at 97 to 99.5% in both versions, and an owner now sends each update twice. The simulated runs
+above, at a scale of 0.03, fill no link, and so showed neither.

@@ -35,3 +35,5 @@ the share of reports, so that a single equipped post does not join every group. 
 
 No site has run under load, and the random simulations have none. One manual run on five real posts cut off a site of two for 12 s: it saved
 its home tracks with a lag of at most 289 ms, the majority refused them, and it showed one of them after the outage.
+One read at the other post of the site, just after a refused pool report, showed no local contact. That can be the delay of the exchange, and
+was not checked again.

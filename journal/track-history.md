@@ -52,3 +52,9 @@ only reached, and is missed by a first read.** The cost on real posts under load
 
 A playback is a second picture in the worker, which is loaded whole for each time. The live stream continues, and feeds the banners. Loading
 a period of versions would play more smoothly, but a minute of the brigade's load is 300 MB of JSON.
+
+## Open defects without a test
+
+- A playback's detail panel says "Standbys none".
+- Damage in the middle of a file shows as `after_gap`, but is missing from the `Trackpicture-History-Gaps` header.
+- Four slow readers occupy all of a post's reader threads, so further reads of the history wait.
