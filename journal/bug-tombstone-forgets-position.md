@@ -13,3 +13,7 @@ Its claims and its time are kept in a fact record.
 A position in the fact record changes the log's format. Neither is built; the second is the better one.
 
 **Test.** `AlertCopiesTest.lateAlertRevivesADroppedTrackAtItsLatestPosition`, expected to fail.
+
+**A variant without its own test.** At `d520d869`, simulator seed 47360 fails `LaterRequestNeverReversed`. At an expired tombstone,
+`Sequencer.joinRequest` answers `superseded` to a report from before a drop and discards its claims. A late alert then revives the track with an
+older label. It was the only failure among seeds 45,001 to 49,000, and liveness seeds 50,001 to 50,300 passed.
