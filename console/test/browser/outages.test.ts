@@ -12,6 +12,7 @@ const fixture = new ClusterFixture({ postCount: 5, network: "tls", standbyCount:
 beforeEach(async () => {
   await fixture.cluster.applyFault("heal");
   await fixture.cluster.waitUntilHealthy();
+  await fixture.cluster.dropLocalContacts();
 });
 
 function createReport(trackId: string, fields: object = {}): object {

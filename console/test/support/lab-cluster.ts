@@ -7,6 +7,7 @@ import { promisify } from "node:util";
 import { Agent, setGlobalDispatcher } from "undici";
 import { createRandomText, type TrackChange } from "../../src/api/operation";
 import { PostClient } from "../../src/api/post-client";
+import type { LocalContact } from "../../src/api/types";
 import { waitUntil } from "./console-page";
 
 export const LAUNCHER_PATH = fileURLToPath(new URL("../../../trackpicture", import.meta.url));
@@ -73,6 +74,25 @@ export class LabCluster {
           status?.state === "connected" &&
           status.posts.every((post) => post.ready) &&
           status.shards.every((shard) => shard.owner_alive && shard.standby_alive),
+      );
+    }
+  }
+
+  /** Drops each post's contacts of unknown ids, which otherwise remain for minutes. */
+  async dropLocalContacts(): Promise<void> {
+    for (const { name, url } of this.posts) {
+      const headers = { Authorization: `Bearer ${this.token}` };
+      await waitUntil(
+        async () => {
+          const response = await fetch(`${url}/v1/local-contacts`, { headers });
+          const { contacts } = (await response.json()) as { contacts: LocalContact[] };
+          for (const contact of contacts) {
+            const id = encodeURIComponent(contact.track_id);
+            await fetch(`${url}/v1/tracks/${id}`, { method: "DELETE", headers });
+          }
+          return this.getClient(name).getStatus();
+        },
+        (status) => status.local_contact_count === 0,
       );
     }
   }
