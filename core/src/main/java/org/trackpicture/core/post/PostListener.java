@@ -25,7 +25,7 @@ public interface PostListener extends PictureListener {
   }
 
   /** Reports what a peer without a quorum could not save. */
-  default void onUnsavedFacts(List<UnsavedFactsExchange.Entry> entries) {}
+  default void onUnsavedFacts(int senderId, List<UnsavedFactsExchange.Entry> entries) {}
 
   /** Reports each newer grant that the post learns. */
   void onGrant(Grant grant);

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Compressor;
@@ -34,9 +34,14 @@ public final class UnsavedFactsExchange {
   /** Before compression. A batch exceeds it by at most one entry. */
   private static final int MAX_BATCH_BYTES = 256 * 1024;
 
-  /** One id's encoded facts. An empty {@code facts} ends the sharing of the id. */
+  /**
+   * One id's encoded facts. An empty {@code facts} ends the sharing of the id.
+   *
+   * @param replacesEarlier whether the sender has retracted facts, so that its earlier entries of
+   *     the id no longer count
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Entry(String trackId, boolean isUrgent, byte[] facts) {}
+  public record Entry(String trackId, boolean isUrgent, byte[] facts, boolean replacesEarlier) {}
 
   record Batch(List<Entry> entries) {}
 
@@ -87,7 +92,7 @@ public final class UnsavedFactsExchange {
       Links links,
       Messenger messenger,
       Membership membership,
-      Consumer<List<Entry>> receiver) {
+      BiConsumer<Integer, List<Entry>> receiver) {
     this.clock = clock;
     this.links = links;
     this.messenger = messenger;
@@ -97,6 +102,7 @@ public final class UnsavedFactsExchange {
         CompressedBatch.class,
         (senderId, message) ->
             receiver.accept(
+                senderId,
                 RecordCodec.decode(compressor.decompressBytes(message.bytes()), Batch.class)
                     .entries()));
     messenger.subscribeToSessionResets(queuesByPeerId::remove);

@@ -327,7 +327,7 @@ final class SimulatedProcess {
     }
 
     @Override
-    public void onUnsavedFacts(List<UnsavedFactsExchange.Entry> entries) {
+    public void onUnsavedFacts(int senderId, List<UnsavedFactsExchange.Entry> entries) {
       entries.forEach(entry -> unsavedFactsById.put(entry.trackId(), entry.facts()));
     }
 

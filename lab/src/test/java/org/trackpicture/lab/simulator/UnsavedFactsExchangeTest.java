@@ -25,7 +25,7 @@ class UnsavedFactsExchangeTest {
     sender
         .getProcess()
         .getPost()
-        .shareUnsavedFacts(new UnsavedFactsExchange.Entry("ended", false, new byte[0]));
+        .shareUnsavedFacts(new UnsavedFactsExchange.Entry("ended", false, new byte[0], false));
     script.runForMillis(3_000);
     assertThat(getReceivedFacts(satellite)).as("facts of a connected post").isEmpty();
 
@@ -76,7 +76,7 @@ class UnsavedFactsExchangeTest {
     sender
         .getProcess()
         .getPost()
-        .shareUnsavedFacts(new UnsavedFactsExchange.Entry(trackId, isUrgent, facts));
+        .shareUnsavedFacts(new UnsavedFactsExchange.Entry(trackId, isUrgent, facts, false));
     return facts;
   }
 

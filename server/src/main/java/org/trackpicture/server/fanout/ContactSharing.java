@@ -3,6 +3,7 @@ package org.trackpicture.server.fanout;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.wire.ByteWriter;
 
@@ -35,11 +36,13 @@ final class ContactSharing {
 
   private UnsavedFactsExchange.Entry createEntry(String trackId) {
     UnsavedFacts unsaved = table.findFacts(trackId);
-    if (!isSharing || unsaved == null || !unsaved.isOwn()) {
-      return new UnsavedFactsExchange.Entry(trackId, false, new byte[0]);
+    TrackFacts own = unsaved == null ? null : unsaved.factsBySenderId().get(UnsavedFacts.THIS_POST);
+    if (!isSharing || unsaved == null || own == null) {
+      return new UnsavedFactsExchange.Entry(trackId, false, new byte[0], false);
     }
     ByteWriter writer = new ByteWriter();
-    unsaved.facts().writeTo(writer);
-    return new UnsavedFactsExchange.Entry(trackId, unsaved.hasAlert(), writer.toByteArray());
+    own.writeTo(writer);
+    return new UnsavedFactsExchange.Entry(
+        trackId, unsaved.hasAlert(), writer.toByteArray(), unsaved.hasRetraction());
   }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.LocalAdmission;
@@ -96,8 +97,8 @@ public final class LocalContacts {
   }
 
   /** Queues what another post has admitted and could not save. */
-  public void addSharedFacts(List<UnsavedFactsExchange.Entry> entries) {
-    entries.forEach(entry -> queueInput(context -> applySharedFacts(entry, context)));
+  public void addSharedFacts(int senderId, List<UnsavedFactsExchange.Entry> entries) {
+    entries.forEach(entry -> queueInput(context -> applySharedFacts(senderId, entry, context)));
   }
 
   /** Removes the facts of a manual entry that will never be submitted again. */
@@ -216,7 +217,7 @@ public final class LocalContacts {
             shownFacts,
             getAdmissionMillis(request, context));
     if (admitted != null) {
-      addFacts(request.trackId(), admitted, true, context);
+      addOwnFacts(request.trackId(), admitted, context);
     }
   }
 
@@ -259,49 +260,63 @@ public final class LocalContacts {
                 settings.precision().toMillis(position.observation().time())));
   }
 
-  private void applySharedFacts(UnsavedFactsExchange.Entry entry, EncodingContext context) {
+  private void applySharedFacts(
+      int senderId, UnsavedFactsExchange.Entry entry, EncodingContext context) {
     TrackFacts facts = TrackFacts.readFrom(new ByteReader(entry.facts()));
     Position position = facts.position();
     // A peer's wrong clock must not hide this post's later reports.
     if (position == null
         || !settings.isObservedAfter(position.observation(), context.nowMillis())) {
-      addFacts(entry.trackId(), facts, false, context);
+      changeFacts(
+          entry.trackId(),
+          held ->
+              entry.replacesEarlier()
+                  ? held.replaceFacts(senderId, facts, context)
+                  : held.addFacts(senderId, facts, context),
+          context);
     }
   }
 
-  /** Only a drop reaches the posts that share the contact, and it would not apply to a known id. */
+  /** A drop also covers a request that is still waiting, but would end other sources' contacts. */
   private void applyDiscard(Request.ManualEntry entry, EncodingContext context) {
     String trackId = entry.trackId();
     UnsavedFacts held = table.findFacts(trackId);
     if (held == null) {
       return;
     }
+    UnsavedFacts retracted = held.retractManualFacts(context);
     if (UnsavedFacts.isLive(savedStateFinder.apply(trackId))
-        || !held.removeManualFacts().facts().sources().isEmpty()) {
-      table.putFacts(held.removeManualFacts());
+        || !retracted.facts().sources().isEmpty()) {
+      table.putFacts(retracted);
       sharing.onChange(trackId);
       changedIds.add(trackId);
     } else {
-      addFacts(
+      addOwnFacts(
           trackId,
           RequestFacts.createFacts(
               new Request.Drop(
                   trackId, Request.NO_OPERATION_ID, entry.origin(), 0, Set.of(AlertKind.values())),
               settings),
-          true,
           context);
     }
   }
 
+  private void addOwnFacts(String trackId, TrackFacts facts, EncodingContext context) {
+    if (changeFacts(
+        trackId, held -> held.addFacts(UnsavedFacts.THIS_POST, facts, context), context)) {
+      sharing.onChange(trackId);
+    }
+  }
+
+  /** Returns whether {@code change} returned another instance. */
   @SuppressWarnings("ReferenceEquality")
-  private void addFacts(String trackId, TrackFacts facts, boolean isOwn, EncodingContext context) {
+  private boolean changeFacts(
+      String trackId, UnaryOperator<UnsavedFacts> change, EncodingContext context) {
     UnsavedFacts held = table.findFacts(trackId);
-    UnsavedFacts base =
-        Objects.requireNonNullElse(
-            held, new UnsavedFacts(trackId, TrackFacts.NONE, context.nowMillis(), 0, false));
-    UnsavedFacts joined = base.addFacts(facts, isOwn, context);
+    UnsavedFacts base = held != null ? held : UnsavedFacts.createEmpty(trackId, context);
+    UnsavedFacts joined = change.apply(base);
     if (joined == base) {
-      return;
+      return false;
     }
     if (held == null && table.getAllFacts().size() >= capacity) {
       String evictedId = table.selectEviction();
@@ -311,9 +326,7 @@ public final class LocalContacts {
     }
     table.putFacts(joined);
     changedIds.add(trackId);
-    if (isOwn) {
-      sharing.onChange(trackId);
-    }
+    return true;
   }
 
   private void removeFacts(String trackId) {

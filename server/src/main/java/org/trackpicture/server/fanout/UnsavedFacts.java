@@ -1,6 +1,8 @@
 package org.trackpicture.server.fanout;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -19,11 +21,20 @@ import org.trackpicture.core.track.TrackState;
 /**
  * The admitted facts of one id that a post could not save, and the rules by which they are shown.
  *
+ * @param facts the join of {@code factsBySenderId}
+ * @param factsBySenderId what each post has admitted itself, so that it can retract it
  * @param sinceMillis when this post first held any
- * @param isOwn whether this post admitted some of them, and did not only get them from a peer
+ * @param hasRetraction whether this post has retracted facts that its peers may hold
  */
 record UnsavedFacts(
-    String trackId, TrackFacts facts, long sinceMillis, long changedAtMillis, boolean isOwn) {
+    String trackId,
+    TrackFacts facts,
+    Map<Integer, TrackFacts> factsBySenderId,
+    long sinceMillis,
+    long changedAtMillis,
+    boolean hasRetraction) {
+  static final int THIS_POST = -1;
+
   /** The operator must still be able to see where a lost contact was. */
   private static final long STALE_RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(5);
 
@@ -34,30 +45,54 @@ record UnsavedFacts(
     return saved != null && !saved.dropped();
   }
 
-  /** Returns this instance if {@code added} has nothing new. */
-  UnsavedFacts addFacts(TrackFacts added, boolean isAdmittedHere, EncodingContext context) {
-    TrackFacts joined = FactLimits.limitFacts(facts.joinFacts(added), context.settings());
-    return joined.equals(facts)
-        ? this
-        : new UnsavedFacts(
-            trackId, joined, sinceMillis, context.nowMillis(), isOwn || isAdmittedHere);
+  /** Returns the state of an id before its first facts. */
+  static UnsavedFacts createEmpty(String trackId, EncodingContext context) {
+    return new UnsavedFacts(trackId, TrackFacts.NONE, Map.of(), context.nowMillis(), 0, false);
   }
 
-  /** Returns these facts without those of manual entries. */
-  UnsavedFacts removeManualFacts() {
-    Position position = facts.position();
+  /** Returns this instance if {@code added} has nothing new from {@code senderId}. */
+  UnsavedFacts addFacts(int senderId, TrackFacts added, EncodingContext context) {
+    TrackFacts held = factsBySenderId.getOrDefault(senderId, TrackFacts.NONE);
+    return replaceFacts(senderId, held.joinFacts(added), context);
+  }
+
+  /** Returns this instance if {@code replacement} is what {@code senderId} has sent so far. */
+  UnsavedFacts replaceFacts(int senderId, TrackFacts replacement, EncodingContext context) {
+    TrackFacts limited = FactLimits.limitFacts(replacement, context.settings());
+    if (limited.equals(factsBySenderId.getOrDefault(senderId, TrackFacts.NONE))) {
+      return this;
+    }
+    Map<Integer, TrackFacts> parts = new HashMap<>(factsBySenderId);
+    parts.put(senderId, limited);
+    TrackFacts joined =
+        FactLimits.limitFacts(
+            parts.values().stream().reduce(TrackFacts::joinFacts).orElseThrow(),
+            context.settings());
+    return new UnsavedFacts(
+        trackId,
+        joined,
+        Map.copyOf(parts),
+        sinceMillis,
+        joined.equals(facts) ? changedAtMillis : context.nowMillis(),
+        hasRetraction);
+  }
+
+  /** Returns these facts without those of this post's manual entries. */
+  UnsavedFacts retractManualFacts(EncodingContext context) {
+    TrackFacts own = factsBySenderId.getOrDefault(THIS_POST, TrackFacts.NONE);
+    Position position = own.position();
     TrackFacts remaining =
-        facts
-            .withPosition(position != null && position.enteredAtMillis() != 0 ? null : position)
+        own.withPosition(position != null && position.enteredAtMillis() != 0 ? null : position)
             .withSources(
-                facts.sources().stream()
+                own.sources().stream()
                     .filter(source -> !source.source().equals(TrackFacts.MANUAL_ENTRY))
                     .toList())
             .withEvents(
-                facts.events().stream()
+                own.events().stream()
                     .filter(event -> !event.sources().contains(TrackFacts.MANUAL_ENTRY))
                     .toList());
-    return new UnsavedFacts(trackId, remaining, sinceMillis, changedAtMillis, isOwn);
+    return new UnsavedFacts(trackId, facts, factsBySenderId, sinceMillis, changedAtMillis, true)
+        .replaceFacts(THIS_POST, remaining, context);
   }
 
   /** Returns the source against whose share of the capacity the id counts. */
@@ -160,10 +195,11 @@ record UnsavedFacts(
   }
 
   /**
-   * Such facts are kept without a contact, so that a delayed report or a retry does not undo them.
+   * Such facts are kept without a contact, so that a delayed report or a retry does not undo them,
+   * and so that each peer learns of a retraction.
    */
   boolean holdsRemoval(EncodingContext context) {
-    return facts.getLastRemovalMillis() != 0
+    return (hasRetraction || facts.getLastRemovalMillis() != 0)
         && context.nowMillis() - changedAtMillis < context.settings().expiryMillis();
   }
 

@@ -42,8 +42,8 @@ record PostEvents(
   }
 
   @Override
-  public void onUnsavedFacts(List<UnsavedFactsExchange.Entry> entries) {
-    fanOut.getLocalContacts().addSharedFacts(entries);
+  public void onUnsavedFacts(int senderId, List<UnsavedFactsExchange.Entry> entries) {
+    fanOut.getLocalContacts().addSharedFacts(senderId, entries);
   }
 
   @Override

@@ -171,7 +171,7 @@ class LocalLayerApiTest extends ApiFixture {
   }
 
   private LocalContact deliverFacts(FakePost peer) {
-    peer.fanOut.getLocalContacts().addSharedFacts(List.copyOf(post.sharedFactsById.values()));
+    peer.fanOut.getLocalContacts().addSharedFacts(1, List.copyOf(post.sharedFactsById.values()));
     peer.fanOut.findTrack("", false).join();
     return peer.fanOut.getLocalContacts().findContact("b");
   }

@@ -19,7 +19,6 @@ import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.outbox.Outbox;
 import org.trackpicture.server.outbox.OutboxEntry.Status;
-import org.trackpicture.testing.ExpectedFailure;
 
 class OutboxApiTest extends ApiFixture {
   private static final String PATH = "/v1/outbox/kestrel/voice";
@@ -90,9 +89,6 @@ class OutboxApiTest extends ApiFixture {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "cancelled-entry-stays-at-peers",
-      message = "contact of the cancelled entry")
   void cancelledEntryOfAKnownIdEndsItsContactAtPeers() throws Exception {
     try (FakePost peer = new FakePost()) {
       peer.state = PostStatus.State.CUT_OFF;
@@ -243,7 +239,7 @@ class OutboxApiTest extends ApiFixture {
   }
 
   private LocalContact deliverFacts(FakePost peer) {
-    peer.fanOut.getLocalContacts().addSharedFacts(List.copyOf(post.sharedFactsById.values()));
+    peer.fanOut.getLocalContacts().addSharedFacts(1, List.copyOf(post.sharedFactsById.values()));
     peer.fanOut.findTrack("", false).join();
     return peer.fanOut.getLocalContacts().findContact("kestrel/voice");
   }
