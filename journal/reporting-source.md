@@ -25,4 +25,4 @@ The position is one more result that depends on the order of arrival. With two s
 [fact record](track-facts.md#replication). A feed's retry after an outage submits the latest position of any source.
 
 On real posts, with two radars 200 m apart and an object at 20 m/s, a track froze for 10.5 s when the leading radar stopped. Without a stated
-course, "behind" is undefined, and the track stepped back by 200 m at a handover and at a takeover ([open bug](bug-handover-steps-back.md)).
+course, "behind" was undefined, and the track stepped back by 200 m at a handover and at a takeover ([fixed](bug-handover-steps-back.md)).

@@ -2,6 +2,9 @@ package org.trackpicture.core.facts;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Displacement;
 import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
@@ -11,7 +14,7 @@ import org.trackpicture.core.track.TrackState;
 /**
  * Chooses the one source that moves a track, because the biases of several make it step backwards.
  * It is the most accurate, and then the most frequent one. The choice affects only positions, so an
- * owner keeps it in memory, and the next one learns the intervals again.
+ * owner keeps it in memory, and the next one learns the intervals and courses again.
  */
 final class ReportingSources {
   /** Another source takes over if its error or its interval is smaller by this factor. */
@@ -20,75 +23,129 @@ final class ReportingSources {
   /** A source is overdue after this many of its intervals, when it has missed one report. */
   private static final double OVERDUE_INTERVAL_COUNT = 1.5;
 
-  /** {@code intervalMillis} is 0 until the source's second report. */
-  private record Cadence(long lastMillis, long intervalMillis) {
-    /** A missed report raises the interval only a little. */
-    Cadence addReport(long timeMillis) {
-      long sampleMillis = timeMillis - lastMillis;
+  /** Two sensors disagree by less than this, so a longer step is motion. */
+  private static final double MAX_BIAS_METRES = 2_000;
+
+  /** What the reports of one source show about one track. A source's bias cancels in them. */
+  private final class SourceHistory {
+    private Observation latest;
+
+    /** It is 0 until the source's second report. */
+    private long intervalMillis;
+
+    /** The start of the next displacement that exceeds the noise. */
+    private Observation waypoint;
+
+    /** The start of the last such displacement, or null if the source has shown no motion. */
+    private @Nullable Observation previousWaypoint;
+
+    SourceHistory(Observation first) {
+      latest = first;
+      waypoint = first;
+    }
+
+    void addReport(Request.Report report) {
+      long sampleMillis = precision.toMillis(report.observation().time() - latest.time());
       if (sampleMillis <= 0) {
-        return this;
+        return;
       }
-      return new Cadence(
-          timeMillis,
+      // A missed report raises the interval only a little.
+      intervalMillis =
           intervalMillis == 0
               ? sampleMillis
-              : (3 * intervalMillis + Math.min(sampleMillis, 2 * intervalMillis)) / 4);
+              : (3 * intervalMillis + Math.min(sampleMillis, 2 * intervalMillis)) / 4;
+      latest = report.observation();
+      if (Kinematics.getDisplacement(precision, waypoint, latest).getLengthMetres()
+          > Kinematics.MAX_DEVIATIONS
+              * Math.sqrt(2)
+              * Kinematics.getErrorMetres(report.quality())) {
+        previousWaypoint = waypoint;
+        waypoint = latest;
+      }
     }
   }
 
   private final Precision precision;
 
-  /** Holds only the tracks that a second source has reported. */
-  private final Map<String, Map<String, Cadence>> cadencesByTrack = new HashMap<>();
+  /** Holds only the tracks that a second source has reported, or that state no velocity. */
+  private final Map<String, Map<String, SourceHistory>> historiesByTrack = new HashMap<>();
 
   ReportingSources(Precision precision) {
     this.precision = precision;
   }
 
   void removeTrack(String trackId) {
-    cadencesByTrack.remove(trackId);
+    historiesByTrack.remove(trackId);
   }
 
-  /** Learns the interval of the source of {@code report}, whether or not it moves the track. */
+  /** Learns from {@code report}, whether or not it moves the track. */
   void addReport(TrackState held, Request.Report report) {
     String reportingSource = held.attributes().source();
-    Map<String, Cadence> cadences =
-        cadencesByTrack.isEmpty() ? null : cadencesByTrack.get(held.id());
-    if (cadences == null || cadences.size() > FactLimits.MAX_SOURCE_COUNT) {
-      if (report.source().equals(reportingSource)) {
+    Map<String, SourceHistory> histories =
+        historiesByTrack.isEmpty() ? null : historiesByTrack.get(held.id());
+    if (histories == null || histories.size() > FactLimits.MAX_SOURCE_COUNT) {
+      if (report.source().equals(reportingSource)
+          && Kinematics.statesVelocity(report.observation(), precision)) {
         return;
       }
-      cadences = new HashMap<>();
-      cadences.put(reportingSource, new Cadence(precision.toMillis(held.observation().time()), 0));
-      cadencesByTrack.put(held.id(), cadences);
+      histories = new HashMap<>();
+      histories.put(reportingSource, new SourceHistory(held.observation()));
+      historiesByTrack.put(held.id(), histories);
     }
-    long timeMillis = precision.toMillis(report.observation().time());
-    cadences.merge(
-        report.source(),
-        new Cadence(timeMillis, 0),
-        (earlier, first) -> earlier.addReport(timeMillis));
+    histories
+        .computeIfAbsent(report.source(), unused -> new SourceHistory(report.observation()))
+        .addReport(report);
   }
 
-  /** Returns whether {@code report}, which is later than the position, takes the track over. */
+  /**
+   * Returns whether {@code report}, which is later than the position and has been added, takes the
+   * track over.
+   */
   boolean canTakeOver(TrackState held, Request.Report report) {
-    Observation shown = held.observation();
-    if (Kinematics.isBehindCourse(precision, shown, report.observation())) {
-      return false;
-    }
-    long heldIntervalMillis = getIntervalMillis(held.id(), held.attributes().source());
-    long intervalMillis = getIntervalMillis(held.id(), report.source());
+    Map<String, SourceHistory> histories = Objects.requireNonNull(historiesByTrack.get(held.id()));
+    SourceHistory candidate = Objects.requireNonNull(histories.get(report.source()));
+    SourceHistory reporting = histories.get(held.attributes().source());
+    long heldIntervalMillis = reporting == null ? 0 : reporting.intervalMillis;
     double heldErrorMetres = Kinematics.getErrorMetres(held.attributes().quality());
     double errorMetres = Kinematics.getErrorMetres(report.quality());
-    return precision.toMillis(report.observation().time() - shown.time())
-            > OVERDUE_INTERVAL_COUNT * heldIntervalMillis
-        || CLEAR_ADVANTAGE * errorMetres <= heldErrorMetres
-        || (errorMetres < CLEAR_ADVANTAGE * heldErrorMetres
-            && intervalMillis != 0
-            && CLEAR_ADVANTAGE * intervalMillis <= heldIntervalMillis);
+    boolean isPreferred =
+        precision.toMillis(report.observation().time() - held.observation().time())
+                > OVERDUE_INTERVAL_COUNT * heldIntervalMillis
+            || CLEAR_ADVANTAGE * errorMetres <= heldErrorMetres
+            || (errorMetres < CLEAR_ADVANTAGE * heldErrorMetres
+                && candidate.intervalMillis != 0
+                && CLEAR_ADVANTAGE * candidate.intervalMillis <= heldIntervalMillis);
+    return isPreferred
+        && !canBeBehind(
+            held,
+            report,
+            candidate.previousWaypoint != null || reporting == null ? candidate : reporting);
   }
 
-  private long getIntervalMillis(String trackId, String source) {
-    Cadence cadence = cadencesByTrack.getOrDefault(trackId, Map.of()).get(source);
-    return cadence == null ? 0 : cadence.intervalMillis();
+  /**
+   * Without a stated velocity, the course is that of one source's own positions. While they show
+   * none, any step that only a bias explains can be backwards. An object at rest loses nothing by
+   * that wait.
+   */
+  private boolean canBeBehind(TrackState held, Request.Report report, SourceHistory history) {
+    Observation shown = held.observation();
+    Observation next = report.observation();
+    if (Kinematics.statesVelocity(shown, precision) || Kinematics.statesVelocity(next, precision)) {
+      return Kinematics.isBehindCourse(precision, shown, next);
+    }
+    Displacement step = Kinematics.getDisplacement(precision, shown, next);
+    if (history.previousWaypoint != null) {
+      return step.isOpposedTo(
+          Kinematics.getDisplacement(precision, history.previousWaypoint, history.latest));
+    }
+    double heldErrorMetres = Kinematics.getErrorMetres(held.attributes().quality());
+    double errorMetres = Kinematics.getErrorMetres(report.quality());
+    // A step within the error of a coarse position corrects it.
+    double noiseMetres =
+        heldErrorMetres >= Kinematics.COARSE_ACCURACY_RATIO * errorMetres
+            ? heldErrorMetres
+            : errorMetres;
+    return step.getLengthMetres() > Kinematics.MAX_DEVIATIONS * noiseMetres
+        && step.getLengthMetres() < MAX_BIAS_METRES;
   }
 }

@@ -13,6 +13,11 @@ public record Displacement(double northMetres, double eastMetres) {
             * StrictMath.cos(Math.toRadians(fromLatitude)));
   }
 
+  /** Returns whether the angle between the two displacements is over 90 degrees. */
+  public boolean isOpposedTo(Displacement other) {
+    return northMetres * other.northMetres + eastMetres * other.eastMetres < 0;
+  }
+
   public double getLengthMetres() {
     return Math.sqrt(northMetres * northMetres + eastMetres * eastMetres);
   }

@@ -9,13 +9,13 @@ public final class Kinematics {
   static final double METRES_PER_DEGREE = Math.toRadians(EARTH_RADIUS_METRES);
 
   /** An error of more standard deviations than this is not noise. */
-  private static final double MAX_DEVIATIONS = 3;
+  public static final double MAX_DEVIATIONS = 3;
 
   /** A finer or unstated accuracy counts as this one, which is that of satellite navigation. */
   private static final double GOOD_ACCURACY_METRES = 10;
 
   /** Radars differ by less than this factor, and all of their positions are worth showing. */
-  private static final double COARSE_ACCURACY_RATIO = 5;
+  public static final double COARSE_ACCURACY_RATIO = 5;
 
   private Kinematics() {}
 
@@ -81,14 +81,23 @@ public final class Kinematics {
     };
   }
 
-  /** Returns whether {@code next} lies behind {@code held}, and its own course shows no turn. */
+  /** Returns whether {@code next} lies behind {@code held} on every course that the two state. */
   public static boolean isBehindCourse(Precision precision, Observation held, Observation next) {
     Displacement displacement = getDisplacement(precision, held, next);
-    return getAdvanceMetres(held, displacement, precision) < 0
-        && getAdvanceMetres(next, displacement, precision) <= 0;
+    double heldAdvanceMetres = getAdvanceMetres(held, displacement, precision);
+    double nextAdvanceMetres = getAdvanceMetres(next, displacement, precision);
+    return Math.min(heldAdvanceMetres, nextAdvanceMetres) < 0
+        && Math.max(heldAdvanceMetres, nextAdvanceMetres) <= 0;
   }
 
-  static Displacement getDisplacement(Precision precision, Observation from, Observation to) {
+  /** Returns whether {@code observation} states a speed, and a course unless it is at rest. */
+  public static boolean statesVelocity(Observation observation, Precision precision) {
+    return observation.speed() != Observation.UNKNOWN
+        && (observation.course() != Observation.UNKNOWN || !isMoving(observation, precision));
+  }
+
+  public static Displacement getDisplacement(
+      Precision precision, Observation from, Observation to) {
     return Displacement.between(
         precision.toDegrees(from.latitude()),
         precision.toDegrees(from.longitude()),

@@ -194,7 +194,7 @@ class AlertCopiesTest extends SequencedTrack {
   @Test
   void echoOfAnotherSourcesPositionThroughTheAlertsOwnGatewayIsNotANewAlert() {
     submitRequest(createAlert(1, SENSOR));
-    submitRequest(createReport(5, "radar", Description.NONE, Quality.NONE));
+    submitRequest(createReportWithCourse(5, "radar", Description.NONE));
     submitRequest(createWithdrawal(4, SENSOR, false));
     assertThat(submitRequest(receiveAt(6, createAlert(5, SENSOR))))
         .isInstanceOf(Result.Superseded.class);

@@ -212,11 +212,8 @@ class MergedHistoriesTest {
           track.createReport(seconds, SequencedTrack.SENSOR, Description.NONE, Quality.NONE);
       case FRIEND -> track.createReport(seconds, Affiliation.FRIEND, null);
       case HOSTILE_FROM_OTHER_SOURCE ->
-          track.createReport(
-              seconds,
-              "other",
-              new Description(null, Affiliation.HOSTILE, "BANDIT", null),
-              Quality.NONE);
+          track.createReportWithCourse(
+              seconds, "other", new Description(null, Affiliation.HOSTILE, "BANDIT", null));
       case ALERT -> track.createAlert(seconds, SequencedTrack.SENSOR);
       case ALERT_WITHOUT_FIX ->
           moveReport(track.createAlert(seconds, SequencedTrack.SENSOR), seconds, 0, 0);

@@ -162,7 +162,7 @@ class OvertakenReportsTest {
     submitIdentity(1, 0, FRIEND);
     for (int index = 0; index < 50; index++) {
       track.submitRequest(
-          track.createReport(10 + index, "receiver" + index, Description.NONE, Quality.NONE));
+          track.createReportWithCourse(10 + index, "receiver" + index, Description.NONE));
     }
     assertThat(track.getFacts().sources()).hasSize(32);
     assertThat(track.getAttributes().affiliation()).isEqualTo(FRIEND);
@@ -235,7 +235,7 @@ class OvertakenReportsTest {
   }
 
   private Observation submitPosition(int seconds) {
-    track.submitRequest(track.createReport(seconds, "faster", Description.NONE, Quality.NONE));
+    track.submitRequest(track.createReportWithCourse(seconds, "faster", Description.NONE));
     return track.getState().observation();
   }
 

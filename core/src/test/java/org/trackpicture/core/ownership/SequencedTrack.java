@@ -167,6 +167,17 @@ class SequencedTrack {
         quality);
   }
 
+  /** Returns a report that states the velocity, so it can take the track over at once. */
+  Request.Report createReportWithCourse(double seconds, String source, Description description) {
+    return new Request.Report(
+        ID,
+        Precision.STANDARD.roundObservation(
+            toMillis(seconds), 54 + seconds / 10_000, 18, Double.NaN, 11, 0),
+        source,
+        description,
+        Quality.NONE);
+  }
+
   Request.ManualEntry createEntry(double seconds) {
     return new Request.ManualEntry(
         ++operationId,

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
@@ -13,7 +15,6 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Sensors with a bias report one object that moves north, under one id. */
 class SeveralSensorsTest {
@@ -21,7 +22,17 @@ class SeveralSensorsTest {
   private static final int DURATION_DECISECONDS = 3_000;
 
   private record Sensor(
-      String name, int intervalDeciseconds, int phase, double biasMetres, double accuracyMetres) {}
+      String name,
+      int intervalDeciseconds,
+      int phase,
+      double biasMetres,
+      double accuracyMetres,
+      boolean statesVelocity) {
+    Sensor(
+        String name, int intervalDeciseconds, int phase, double biasMetres, double accuracyMetres) {
+      this(name, intervalDeciseconds, phase, biasMetres, accuracyMetres, true);
+    }
+  }
 
   /** {@code errorMetres} is the mean distance of the shown position from the present true one. */
   private record Figures(
@@ -72,7 +83,6 @@ class SeveralSensorsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "handover-steps-back", message = "step in metres")
   void handoverWithoutAStatedCourseDoesNotStepBack() {
     SequencedTrack track = new SequencedTrack();
     for (int seconds = 0; seconds < 10; seconds++) {
@@ -89,7 +99,38 @@ class SeveralSensorsTest {
   }
 
   @Test
-  void randomSensorsRarelyStepBackwardsAndAreNoWorseThanOneAlone() {
+  void newOwnerKeepsTheReportingSourceOfATrackWithoutAStatedCourse() {
+    SequencedTrack track = new SequencedTrack();
+    double shownMetres = 0;
+    for (int seconds = 0; seconds < 60; seconds++) {
+      reportWithoutCourse(track, "leading", seconds, 100);
+      if (seconds % 7 == 0) {
+        track.replaceOwner();
+      }
+      reportWithoutCourse(track, "lagging", seconds + 0.5, -100);
+
+      assertThat(getMetres(track.getState())).isGreaterThan(shownMetres);
+      shownMetres = getMetres(track.getState());
+    }
+  }
+
+  @Test
+  void laggingSourceWithoutAStatedCourseTakesOverOnceItHasPassedTheShownPosition() {
+    SequencedTrack track = new SequencedTrack();
+    reportWithoutCourse(track, "leading", 0, 100);
+
+    for (int seconds = 1; seconds < 10; seconds++) {
+      reportWithoutCourse(track, "lagging", seconds, -105);
+      assertThat(track.getAttributes().source()).isEqualTo("leading");
+    }
+    reportWithoutCourse(track, "lagging", 11, -105);
+
+    assertThat(track.getAttributes().source()).isEqualTo("lagging");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void randomSensorsRarelyStepBackwardsAndAreNoWorseThanOneAlone(boolean statesVelocity) {
     int stepCount = 0;
     int backwardStepCount = 0;
     double errorMetres = 0;
@@ -107,7 +148,8 @@ class SeveralSensorsTest {
                 interval,
                 random.nextInt(interval),
                 random.nextDouble(50, 400) * Math.cos(random.nextDouble(Math.PI)),
-                random.nextDouble(15, 200)));
+                random.nextDouble(15, 200),
+                statesVelocity));
       }
       Figures figures =
           followObject(new SequencedTrack(), domain, speed, sensors, random, Integer.MAX_VALUE);
@@ -161,8 +203,8 @@ class SeveralSensorsTest {
                       54 + metres / METRES_PER_DEGREE,
                       18,
                       Double.NaN,
-                      speed,
-                      0),
+                      sensor.statesVelocity() ? speed : Double.NaN,
+                      sensor.statesVelocity() ? 0 : Double.NaN),
                   sensor.name(),
                   new Description(domain, null, null, null),
                   new Quality(
