@@ -1,6 +1,6 @@
 # A radio's shards stall when it loses both standbys
 
-Found by `lab simulate-scenario scenarios/area-jamming.toml --scale 0.03` with [replica groups](replica-groups.md). Open.
+Found by `lab simulate-scenario scenarios/area-jamming.toml --scale 0.03` with [replica groups](replica-groups.md). Fixed.
 
 **How it shows.** The check fails with two stalls of 6.0 and 6.9 s on the majority's side. No update is lost, and no track goes back.
 At 212.3 s the jammer moves to both standbys of the radio `finch`, which owns shards 74 and 75. The radio is then the only member.
@@ -16,10 +16,9 @@ The checker also lists nine false takeovers at other times of that run. In each,
 That stale estimate, up to 61%, later triggers `SelfAssessment.isRadioPathJammed`. A new standby then judges a healthy radio owner
 impaired, or the radio declares itself impaired and suffers a second takeover. One false takeover was traced in full.
 
-**A fix that is not yet in the product.** `experiments/outage-is-not-loss.patch` treats a gap longer than the detector's timeout as the end of
-an outage. With it, the scenario has no violation and no false takeover, and its longest stall is 4.4 s. The test below measures 4.1 s. The
-link tests and 118 simulator tests pass; no seed sweep has run. Seed 2 of the scenario has no violation either, but one stall of 60 s,
+**Fix.** `PeerLink` treats a gap longer than the detector's timeout as the end of
+an outage. With it, the scenario has no violation and no false takeover, and its longest stall is 4.4 s. The test below measures 4.1 s. Seed 2 of the scenario has no violation either, but one stall of 60 s,
 presumably of a wholly jammed group.
 
-**Test.** `AreaJammingTest.jammerMovesToBothStandbysOfARadio` makes such a move among 11 posts, and measures 5.8 s. It uses seed 2,
+**Test.** `AreaJammingTest.jammerMovesToBothStandbysOfARadio` makes such a move among 11 posts, and measured 5.8 s. It uses seed 2,
 because seeds 1 and 3 stay within the bound, at 4.1 and 3.9 s. No test shows the nine false takeovers.

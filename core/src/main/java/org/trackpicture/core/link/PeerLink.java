@@ -276,9 +276,14 @@ final class PeerLink {
         arrival.intermediateId == Route.DIRECT && !arrival.pair.equals(peer.getPair());
     boolean changesPath =
         arrival.intermediateId == Route.DIRECT && !arrival.pair.equals(lastArrivalPair);
-    boolean endsOutage = endsSilence || mayBeStale || changesPath;
     long missingCount = peer.path.countMissingBefore(datagram);
     long gapMillis = nowMillis - peer.path.getNewestArrivalMillis();
+    // An unmonitored peer is never silent, so only gapMillis shows its outage.
+    boolean endsOutage =
+        endsSilence
+            || mayBeStale
+            || changesPath
+            || gapMillis > peer.detector.getTimeoutMillis(null);
     context.localHealth().recordArrival(endsOutage ? 0 : missingCount);
     if (mayBeStale || changesPath) {
       peer.path.resetBaselines();

@@ -12,7 +12,6 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.lab.history.Limits;
 import org.trackpicture.lab.simulator.SimulatedNetwork.Cut;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** One move of the jammer of {@code area-jamming}, in a smaller cluster. */
 class AreaJammingTest {
@@ -22,7 +21,6 @@ class AreaJammingTest {
   private static final int RADIO_ID = 9;
 
   @Test
-  @ExpectedFailure(bug = "area-jamming-stalls", message = "stall in ms")
   void jammerMovesToBothStandbysOfARadio() {
     assertThat(measureStallMillis(2)).as("stall in ms").isLessThanOrEqualTo(Limits.TAKEOVER_MILLIS);
   }
