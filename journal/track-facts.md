@@ -19,11 +19,11 @@ code the new ones.
 
 These admission rules are outside the join, and the property tests avoid them:
 
-- Positions: plausibility, coarse and undated reports, the [reporting source](reporting-source.md) and rounding. A report that leaves a
-  tombstone dropped keeps no position, so an older alert that then revives the track shows its own ([open bug](bug-tombstone-forgets-position.md)).
+- Positions: plausibility, coarse and undated reports, the [reporting source](reporting-source.md) and rounding. 
 - A gateway's echo, expiry and the return of an expired id, and the limits on sources, events and tracks.
 - A drop or a stale mark also covers saved reports that another clock dates up to 5 s later. Names have no such tolerance.
-- A drop is discarded if it would remove a track that was amended later. A dropped or unknown track cannot be amended or named.
+- A drop that would remove a track that was amended later is deferred until a report follows it. It was first discarded, which
+  left older claims in place when the reviving report arrived last. A dropped or unknown track cannot be amended or named.
 - An administrator's drop ends the alerts that the owner shows. An operator's drop lists those that its post showed.
 - A first or unchanged report counts from the start of its time unit.
 - A name that a feed has cached from before a drop is renewed for the returning track.
@@ -72,6 +72,11 @@ track's id as text. Coding it with the log's dictionary is the obvious next gain
 
 `LegacyTracks` derives facts that give each stored view. `ReleaseDataIT` opens recorded data directories of 0.1.0, 0.2.0 and 0.3.0. The last
 was stopped cleanly, because copies of three crashed posts of that format wait for a forced recovery.
+
+Format 2 stores no time of a cancellation, and the next report leaves no trace of it. An alert that arrives after the upgrade and states an
+earlier time is a late repetition of a cancelled alert in one history, and a new alert that waited for the posts in the other. It is shown as
+`order_uncertain` if it precedes the upgrade (for a cancelled alert) or the stored position (for any other track with a CoT type). A copy of the
+stored alert itself stays ended. `LegacyTracksTest` runs these.
 
 ## What failed
 

@@ -23,8 +23,8 @@ The fan-out thread adds to a queue of 200,000 versions. If that is full, or a wr
 write, the oldest files are deleted until the budget holds and 2 GiB are free. Retention counts recorded time and not the clock, so that one
 wrong step of cluster time cannot delete a day.
 
-Gaps are in a header and in `after_gap`, and not lines of their own, so that every line of a response is a track. A file that is damaged in its
-middle is found only by the read. The versions then have `after_gap`, but the header lacks that gap.
+Gaps are in a header and in `after_gap`, and not lines of their own, so that every line of a response is a track. A read therefore checks the
+checksums of its chunks before it sends the header, without decoding them, so that damage in the middle of a file is listed too.
 
 ## Measurements
 
@@ -56,5 +56,4 @@ a period of versions would play more smoothly, but a minute of the brigade's loa
 ## Open defects without a test
 
 - A playback's detail panel says "Standbys none".
-- Damage in the middle of a file shows as `after_gap`, but is missing from the `Trackpicture-History-Gaps` header.
 - Four slow readers occupy all of a post's reader threads, so further reads of the history wait.

@@ -74,8 +74,11 @@ final class Admission {
     return isTooOld && !facts.events().isEmpty() ? null : report;
   }
 
-  /** Returns the facts that {@code request} adds to {@code heldFacts}, or null if it adds none. */
-  @Nullable TrackFacts admitRequest(
+  /** The {@code facts} that a request adds, and whether they make a tombstone live again. */
+  record Admitted(TrackFacts facts, boolean isReturn) {}
+
+  /** Returns null if {@code request} adds nothing to {@code heldFacts}. */
+  @Nullable Admitted admitRequest(
       Request request,
       @Nullable TrackState held,
       TrackFacts heldFacts,
@@ -91,7 +94,7 @@ final class Admission {
     TrackFacts stated =
         RequestFacts.createFacts(rounded, settings).withPosition(verdict.position());
     if (held == null) {
-      return stated;
+      return new Admitted(stated, false);
     }
     if (request instanceof Request.Withdrawal withdrawal
         && withdrawal.drops()
@@ -105,16 +108,35 @@ final class Admission {
     }
     if (request instanceof Request.Drop || request instanceof Request.Withdrawal) {
       TrackFacts removal = extendRemoval(stated, heldFacts);
-      return reversesAmendment(removal, stated.getLastRemovalMillis(), held, heldFacts)
-          ? null
-          : removal;
+      boolean isDeferred =
+          reversesAmendment(removal, stated.getLastRemovalMillis(), held, heldFacts);
+      return new Admitted(removal.deferDrops(drop -> isDeferred), false);
     }
+    boolean isReturn = false;
     if (held.dropped() || verdict.outcome() == Outcome.STARTS_TRACK) {
-      stated = stated.joinFacts(endEarlierTrack(stated, held, heldFacts, verdict, nowMillis));
+      TrackFacts ending = endEarlierTrack(stated, held, heldFacts, verdict, nowMillis);
+      isReturn = held.dropped() && isReturn(held, heldFacts, stated.joinFacts(ending));
+      if (isReturn || !held.dropped()) {
+        stated = stated.joinFacts(ending);
+      } else if (!ending.amendments().isEmpty()) {
+        // The position is not one of the dropped object.
+        stated = stated.withPosition(null);
+      }
     }
-    return request instanceof Request.Report report && report.quality().hasCachedLabel()
-        ? renewCachedLabel(stated, report.source(), heldFacts)
-        : stated;
+    return new Admitted(
+        request instanceof Request.Report report && report.quality().hasCachedLabel()
+            ? renewCachedLabel(stated, report.source(), heldFacts)
+            : stated,
+        isReturn);
+  }
+
+  /** Only an alert or a later position ends an expiry. */
+  private boolean isReturn(TrackState tombstone, TrackFacts heldFacts, TrackFacts stated) {
+    TrackFacts facts = heldFacts.joinFacts(stated);
+    TrackView view = TrackView.computeView(facts, settings);
+    return !view.alerts().isEmpty()
+        || (view.isLive()
+            && !(tombstone.isExpired() && Objects.equals(facts.position(), heldFacts.position())));
   }
 
   private boolean isDiscarded(
@@ -124,9 +146,7 @@ final class Admission {
       boolean isCopy =
           verdict.outcome() == Outcome.DISCARDS
               && (!report.isAlert() || report.quality().isUndated());
-      return isCopy
-          || echoes.isEcho(report, held, heldFacts)
-          || (held.isExpired() && verdict.position() == null && !report.isAlert());
+      return isCopy || echoes.isEcho(report, held, heldFacts);
     }
     if (request instanceof Request.Facts submitted && submitted.canBeEcho()) {
       Request.Report report = findReport(submitted, 0);

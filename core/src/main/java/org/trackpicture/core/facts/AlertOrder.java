@@ -37,10 +37,19 @@ final class AlertOrder {
     this.facts = facts;
     facts.events().stream().filter(Event::isAlert).forEach(alerts::add);
     for (Event event : facts.events()) {
-      if (!event.isAlert() && event.key().type() != Event.Type.OPERATOR_DROP) {
+      if (!event.isAlert()
+          && event.key().type() != Event.Type.OPERATOR_DROP
+          && !isDeferred(event)) {
         removals.add(new Removal(event, findCoveredKinds(event)));
       }
     }
+  }
+
+  /** Returns whether {@code event} is part of a drop that does not apply yet. */
+  private boolean isDeferred(Event event) {
+    return (event.key().type() == Event.Type.DROP || event.key().type() == Event.Type.OPERATOR_DROP)
+        && event.untilMillis() > facts.getDroppedAtMillis(event.key().scope())
+        && facts.drops().stream().anyMatch(Drop::isDeferred);
   }
 
   /** A removal that names no kind covers those that its sources had raised, or else all. */
@@ -132,6 +141,7 @@ final class AlertOrder {
     return state == State.ACTIVE
             && facts.drops().stream()
                 .filter(drop -> drop.isByOperator() && drop.coversScope(alert.key().scope()))
+                .filter(facts::isInForce)
                 .anyMatch(drop -> minMillis <= drop.origin().decidedAtMillis())
         ? State.UNCERTAIN
         : state;
@@ -146,6 +156,7 @@ final class AlertOrder {
             drop ->
                 drop.key().type() == Event.Type.OPERATOR_DROP
                     && drop.key().kind() == alert.key().kind()
+                    && !isDeferred(drop)
                     && (drop.key().scope().equals(Scope.OWN)
                         || drop.key().scope().equals(alert.key().scope()))
                     && alert.receipts().getLastMillis() <= drop.getStatedAtMillis());

@@ -9,17 +9,27 @@ import org.trackpicture.core.track.Origin;
  *
  * @param origin who dropped the track and the time that they stated, or {@link Origin#NONE} if the
  *     owner has ended an earlier object with this id
+ * @param isDeferred whether it would have removed a track that was amended later. It then applies
+ *     only once a report follows it.
  */
-public record Drop(Scope scope, boolean isByOperator, long droppedAtMillis, Origin origin) {
+public record Drop(
+    Scope scope, boolean isByOperator, long droppedAtMillis, Origin origin, boolean isDeferred) {
   static final Comparator<Drop> KEY_ORDER =
-      Comparator.comparing(Drop::scope).thenComparing(Drop::isByOperator);
+      Comparator.comparing(Drop::scope)
+          .thenComparing(Drop::isByOperator)
+          .thenComparing(Drop::isDeferred);
+
+  public Drop(Scope scope, boolean isByOperator, long droppedAtMillis, Origin origin) {
+    this(scope, isByOperator, droppedAtMillis, origin, false);
+  }
 
   Drop joinDrop(Drop other) {
     return new Drop(
         scope,
         isByOperator,
         Math.max(droppedAtMillis, other.droppedAtMillis),
-        origin.compareTo(other.origin) >= 0 ? origin : other.origin);
+        origin.compareTo(other.origin) >= 0 ? origin : other.origin,
+        isDeferred);
   }
 
   /** Only a local operator's drop ends what was stated for another id or in another cluster. */

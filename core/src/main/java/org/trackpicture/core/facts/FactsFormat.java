@@ -111,6 +111,7 @@ final class FactsFormat {
     writeTime(drop.droppedAtMillis(), writer.writeBoolean(drop.isByOperator()));
     writeName(drop.origin().operator(), writer);
     writeTime(drop.origin().decidedAtMillis(), writer);
+    writer.writeBoolean(drop.isDeferred());
   }
 
   private Drop readDrop(ByteReader reader) {
@@ -118,7 +119,8 @@ final class FactsFormat {
         readScope(reader),
         reader.readBoolean(),
         readTime(reader),
-        new Origin(readName(reader), readTime(reader)));
+        new Origin(readName(reader), readTime(reader)),
+        reader.readBoolean());
   }
 
   private void writeEvent(Event event, ByteWriter writer) {

@@ -67,6 +67,7 @@ public final class LegacyTracks {
   private Decisions decisions = Decisions.NONE;
   private Quality quality = Quality.NONE;
   private boolean isWithdrawn;
+  private boolean hasTimes;
   private long enteredAtMillis;
   private long namedAtMillis;
   private boolean isLabelNamed;
@@ -141,7 +142,27 @@ public final class LegacyTracks {
    */
   public static TrackState dateState(
       TrackState state, ClusterSettings settings, long clusterTimeMillis) {
-    return dateLabel(dateRemoval(state, settings, clusterTimeMillis), settings, clusterTimeMillis);
+    TrackState dated =
+        dateRemoval(dateCancellation(state, clusterTimeMillis), settings, clusterTimeMillis);
+    return dateLabel(dated, settings, clusterTimeMillis);
+  }
+
+  private static TrackState dateCancellation(TrackState state, long clusterTimeMillis) {
+    StoredFacts stored = state.attributes().facts();
+    TrackFacts facts = stored.facts();
+    for (Event event : stored.facts().events()) {
+      if (event.key().type() == Event.Type.CANCELLATION
+          && event.getStatedAtMillis() == UNDATED_MILLIS) {
+        facts =
+            facts
+                .withEvents(facts.events().stream().filter(other -> !other.equals(event)).toList())
+                .joinFacts(createCancellation(clusterTimeMillis, event.receipts().firstMillis()));
+      }
+    }
+    return facts.equals(stored.facts())
+        ? state
+        : state.withAttributes(
+            state.attributes().withFacts(new StoredFacts(facts, stored.observationTime())));
   }
 
   /** Makes the copy of a label lapse with the first report after {@code clusterTimeMillis}. */
@@ -236,7 +257,8 @@ public final class LegacyTracks {
     if ((flags & HAS_DECISIONS) != 0) decisions = Decisions.readFrom(reader);
     if ((flags & HAS_QUALITY) != 0) quality = Quality.readFrom(reader);
     isWithdrawn = (flags & IS_WITHDRAWN) != 0;
-    if ((flags & HAS_TIMES) != 0) readTimes(reader);
+    hasTimes = (flags & HAS_TIMES) != 0;
+    if (hasTimes) readTimes(reader);
     if ((flags & HAS_ALERT) != 0) {
       baseCotType = reader.readString();
       baseSource = reader.readString();
@@ -331,6 +353,12 @@ public final class LegacyTracks {
       boolean hasEnded =
           !hasAlertType || isWithdrawn || (isDropped && isDropDated(reportedAtMillis));
       facts = facts.joinFacts(createAlert(hasAlertType ? cotType : "b-a-o-tbl", hasEnded));
+    }
+    // Format 2 stores no time of a cancellation, and the next report leaves no trace of one.
+    if (!hasTimes && hasAlertType && isWithdrawn) {
+      facts = facts.joinFacts(createCancellation(UNDATED_MILLIS, observedAtMillis));
+    } else if (!hasTimes && !cotType.isEmpty()) {
+      facts = facts.joinFacts(createCancellation(observedAtMillis - 1, UNDATED_MILLIS));
     }
     return Objects.requireNonNull(TrackVersions.createState(trackId, facts, settings))
         .attributes()
@@ -455,12 +483,25 @@ public final class LegacyTracks {
   }
 
   private static TrackFacts createStaleMark(long statedAtMillis, long untilMillis) {
+    return createRemoval(Event.Type.STALE_MARK, statedAtMillis, statedAtMillis, untilMillis);
+  }
+
+  /**
+   * Returns a cancellation of an unknown time up to {@code maxMillis}. It makes each alert
+   * uncertain that states no later time and is first received after {@code minMillis}.
+   */
+  private static TrackFacts createCancellation(long maxMillis, long minMillis) {
+    return createRemoval(Event.Type.CANCELLATION, maxMillis, minMillis, minMillis);
+  }
+
+  private static TrackFacts createRemoval(
+      Event.Type type, long statedAtMillis, long receivedAtMillis, long untilMillis) {
     return TrackFacts.NONE.withEvents(
         List.of(
             new Event(
-                new Event.Key(Scope.OWN, Event.Type.STALE_MARK, null, statedAtMillis, 0),
+                new Event.Key(Scope.OWN, type, null, statedAtMillis, 0),
                 List.of(""),
-                new Event.Receipts(statedAtMillis, 0),
+                new Event.Receipts(receivedAtMillis, 0),
                 untilMillis,
                 false,
                 Event.Content.NONE)));

@@ -49,8 +49,10 @@ public final class LocalAdmission {
                 request instanceof Request.ManualEntry entry ? entry.origin().decidedAtMillis() : 0,
                 () -> Objects.requireNonNullElse(report.domain(), Domain.UNKNOWN));
     batch.takeBatch();
-    return report != null && verdict.outcome() == Outcome.IMPLAUSIBLE && !report.isAlert()
-        ? null
-        : admission.admitRequest(request, shown, shownFacts, verdict, nowMillis);
+    Admission.Admitted admitted =
+        report != null && verdict.outcome() == Outcome.IMPLAUSIBLE && !report.isAlert()
+            ? null
+            : admission.admitRequest(request, shown, shownFacts, verdict, nowMillis);
+    return admitted == null ? null : admitted.facts();
   }
 }

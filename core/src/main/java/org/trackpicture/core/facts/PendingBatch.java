@@ -65,11 +65,11 @@ final class PendingBatch {
     hasChanges = true;
   }
 
-  /** Sets the facts of a track, whose latest version has their position. */
-  void setFacts(String trackId, TrackFacts facts) {
+  /** Sets the facts of the track whose next or latest version has {@code contents}. */
+  void setFacts(TrackState contents, TrackFacts facts) {
     loggedFactsById.computeIfAbsent(
-        trackId, id -> Optional.ofNullable(memberState.getHiddenFacts(id)));
-    memberState.setHiddenFacts(trackId, StoredFacts.fromFacts(facts));
+        contents.id(), id -> Optional.ofNullable(memberState.getHiddenFacts(id)));
+    memberState.setHiddenFacts(contents.id(), StoredFacts.fromFacts(facts, contents));
   }
 
   void addRecord(ShardRecord record) {
@@ -150,7 +150,7 @@ final class PendingBatch {
       addRecord(new HiddenFacts(version.id(), null));
       return;
     }
-    StoredFacts stored = StoredFacts.fromFacts(facts);
+    StoredFacts stored = StoredFacts.fromFacts(facts, version);
     TrackFacts base = Objects.requireNonNullElse(logged, version.attributes().facts()).facts();
     List<Restatement> restatements = findRestatements(base.sources(), facts.sources());
     addRecord(

@@ -120,13 +120,10 @@ public final class Restorations {
     long reportedAtMillis =
         Math.max(restored.getLastReportMillis(), presentFacts.getLastReportMillis());
     restored =
-        restored.withDrops(
-            restored.drops().stream()
-                .filter(
-                    drop ->
-                        drop.droppedAtMillis() >= amendedAtMillis
-                            || drop.droppedAtMillis() < reportedAtMillis)
-                .toList());
+        restored.deferDrops(
+            drop ->
+                drop.droppedAtMillis() < amendedAtMillis
+                    && drop.droppedAtMillis() >= reportedAtMillis);
     // No post's position may go back in time, even if it had no fix.
     long minTime =
         order > 0 && !isAhead
@@ -153,7 +150,7 @@ public final class Restorations {
     contents = contents.withDropped(contents.dropped() || staysExpired);
     if (present.dropped()
         && contents.dropped()
-        && contents.observation().equals(present.observation())
+        && contents.observation().equals(presentPosition.observation())
         && facts.amendments().equals(presentFacts.amendments())
         && contents.attributes().getDroppedAtMillis()
             == present.attributes().getDroppedAtMillis()) {

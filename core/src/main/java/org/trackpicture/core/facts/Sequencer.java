@@ -93,7 +93,7 @@ public final class Sequencer {
   public Result sequenceRequest(Request request, long clusterTimeMillis) {
     TrackState held = log.getTrack(request.trackId());
     if (held != null && settings.isPrematureExpiry(held, clusterTimeMillis)) {
-      versions.appendVersion(held, settings.resolveExpiry(held, clusterTimeMillis));
+      versions.reverseExpiry(held, clusterTimeMillis);
       held = log.getTrack(request.trackId());
     }
     if (request instanceof Request.Restoration restoration) {
@@ -237,8 +237,9 @@ public final class Sequencer {
   private Result joinRequest(
       Request request, @Nullable TrackState held, Verdict verdict, long nowMillis) {
     TrackFacts heldFacts = getFacts(held);
-    TrackFacts admitted = admission.admitRequest(request, held, heldFacts, verdict, nowMillis);
-    TrackFacts facts = admitted == null ? heldFacts : heldFacts.joinFacts(admitted);
+    Admission.Admitted admitted =
+        admission.admitRequest(request, held, heldFacts, verdict, nowMillis);
+    TrackFacts facts = admitted == null ? heldFacts : heldFacts.joinFacts(admitted.facts());
     if (facts.position() == null) {
       facts = facts.withPosition(createPlaceholder(facts));
     }
@@ -247,19 +248,14 @@ public final class Sequencer {
     }
     facts = FactLimits.limitFacts(facts, settings);
     TrackView view = TrackView.computeView(facts, settings);
+    // Only a return or a later drop changes what a tombstone shows.
     if (held != null
         && held.dropped()
-        && !(view.isLive() && hasReturned(request, held, heldFacts, facts))) {
-      if (held.isExpired() && request instanceof Request.Report) {
-        return VersionWriter.createSuperseded(held);
-      }
-      facts = facts.withPosition(heldFacts.position());
-      // Only a later drop changes what a tombstone shows.
-      if (view.isLive()
-          || (!held.isExpired()
-              && facts.getDroppedAtMillis(Scope.OWN) == held.attributes().getDroppedAtMillis())) {
-        return versions.writeFacts(held, held, facts, nowMillis);
-      }
+        && (held.isExpired()
+            ? view.isLive() && !(admitted != null && admitted.isReturn())
+            : !view.isLive()
+                && facts.getDroppedAtMillis(Scope.OWN) == held.attributes().getDroppedAtMillis())) {
+      return versions.writeFacts(held, held, facts, nowMillis);
     }
     TrackState contents =
         TrackVersions.createContents(request.trackId(), held, facts, view, settings);
@@ -277,17 +273,6 @@ public final class Sequencer {
                       contents.attributes().lineage().withRevivedAt(getRevivalMillis(facts))));
     }
     return versions.writeFacts(held, contents, facts, nowMillis);
-  }
-
-  /** Admission raises the drop time of an expired track that returns. No removal revives one. */
-  private static boolean hasReturned(
-      Request request, TrackState tombstone, TrackFacts heldFacts, TrackFacts facts) {
-    if (request instanceof Request.Drop || request instanceof Request.Withdrawal) {
-      return !tombstone.isExpired();
-    }
-    return !tombstone.isExpired()
-        || facts.getDroppedAtMillis(Scope.OWN) >= heldFacts.getLastReportMillis()
-        || !Objects.equals(facts.position(), heldFacts.position());
   }
 
   private static long getRevivalMillis(TrackFacts facts) {
@@ -375,7 +360,7 @@ public final class Sequencer {
                           .lineage()
                           .withRevivedAt(getRevivalMillis(joined.facts()))));
     }
-    batch.setFacts(held.id(), joined.facts());
+    batch.setFacts(contents, joined.facts());
     batch.addBarrier();
     return contents.equals(held)
         ? VersionWriter.createSuperseded(held)

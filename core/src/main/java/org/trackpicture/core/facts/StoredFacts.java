@@ -18,7 +18,8 @@ import org.trackpicture.core.wire.ByteWriter;
 /**
  * A track's facts as they were when its position had {@code observationTime}. They hold no
  * position, so they stay valid while the reporting source only repeats its last report elsewhere:
- * an ordinary update stores and sends no facts.
+ * an ordinary update stores and sends no facts. Only the hidden facts of a tombstone hold one, if
+ * it is later than that of the version.
  */
 public record StoredFacts(TrackFacts facts, long observationTime) {
 
@@ -35,6 +36,14 @@ public record StoredFacts(TrackFacts facts, long observationTime) {
     return new StoredFacts(
         TrackFacts.NONE.withSources(sources).withAmendments(Amendments.fromDecisions(decisions)),
         0);
+  }
+
+  /** Omits the position if {@code version} has it. */
+  static StoredFacts fromFacts(TrackFacts facts, TrackState version) {
+    Position position = Objects.requireNonNull(facts.position());
+    return version.observation().equals(position.observation())
+        ? fromFacts(facts)
+        : new StoredFacts(facts, version.observation().time());
   }
 
   static StoredFacts fromFacts(TrackFacts facts) {
@@ -62,6 +71,9 @@ public record StoredFacts(TrackFacts facts, long observationTime) {
                     repeatsClaims ? reporter.getFieldMask(reporter.lastReportAtMillis()) : 0,
                     precision.toMillis(observation.time()),
                     true));
+    if (facts.position() != null && observation.time() == observationTime) {
+      return expanded;
+    }
     return expanded.withPosition(
         new Position(
             observation,
@@ -85,6 +97,7 @@ public record StoredFacts(TrackFacts facts, long observationTime) {
     SourceFacts reporter = facts.findSource(report.source());
     long droppedAtMillis = facts.getDroppedAtMillis(Scope.OWN);
     if (reporter == null
+        || hasDeferredDrop()
         || reporter.lastReportAtMillis() <= droppedAtMillis
         || reporter.lastReportAtMillis()
             >= settings.precision().toMillis(report.observation().time())) {
@@ -109,6 +122,10 @@ public record StoredFacts(TrackFacts facts, long observationTime) {
     }
     return fieldMask == reporter.getFieldMask(reporter.lastReportAtMillis())
         && (facts.sources().size() == 1 || haveOthersLapsed(reporter, settings));
+  }
+
+  private boolean hasDeferredDrop() {
+    return !facts.drops().isEmpty() && !facts.drops().stream().allMatch(facts::isInForce);
   }
 
   private boolean haveOthersLapsed(SourceFacts reporter, ClusterSettings settings) {

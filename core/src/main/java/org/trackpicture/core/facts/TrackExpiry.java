@@ -44,7 +44,7 @@ final class TrackExpiry {
             .toList();
     for (TrackState track : dueTracks) {
       if (settings.isPrematureExpiry(track, clusterTimeMillis)) {
-        versions.appendVersion(track, settings.resolveExpiry(track, clusterTimeMillis));
+        versions.reverseExpiry(track, clusterTimeMillis);
       } else if (isExpiredInFuture(track, clusterTimeMillis)) {
         versions.appendVersion(
             track, track.withAttributes(track.attributes().withExpiredAt(clusterTimeMillis)));
@@ -58,12 +58,7 @@ final class TrackExpiry {
                 .withAttributes(track.attributes().withExpiredAt(expiredAtMillis))
                 .withDropped(true));
       } else {
-        TrackFacts facts = getFacts(track).expireAlerts(expiryTime.getMillis(track));
-        batch.setFacts(track.id(), facts);
-        versions.appendVersion(
-            track,
-            TrackVersions.createContents(
-                track.id(), track, facts, TrackView.computeView(facts, settings), settings));
+        versions.showFacts(track, track, getFacts(track).expireAlerts(expiryTime.getMillis(track)));
       }
     }
     return dueTracks.size() < MAX_TRACKS_PER_CALL;

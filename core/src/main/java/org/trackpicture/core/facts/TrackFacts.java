@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Decisions;
@@ -114,9 +115,31 @@ public record TrackFacts(
     for (int index = 0; index < drops.size(); index++) {
       Drop drop = drops.get(index);
       timeMillis =
-          drop.coversScope(scope) ? Math.max(timeMillis, drop.droppedAtMillis()) : timeMillis;
+          drop.coversScope(scope) && isInForce(drop)
+              ? Math.max(timeMillis, drop.droppedAtMillis())
+              : timeMillis;
     }
     return timeMillis;
+  }
+
+  boolean isInForce(Drop drop) {
+    return !drop.isDeferred() || getLastReportMillis() > drop.droppedAtMillis();
+  }
+
+  /**
+   * Returns these facts with {@link Drop#isDeferred} set in each drop that {@code filter} accepts.
+   */
+  TrackFacts deferDrops(Predicate<Drop> filter) {
+    TrackFacts facts = withDrops(drops.stream().filter(filter.negate()).toList());
+    for (Drop drop : drops) {
+      if (filter.test(drop)) {
+        Drop deferred =
+            new Drop(
+                drop.scope(), drop.isByOperator(), drop.droppedAtMillis(), drop.origin(), true);
+        facts = facts.joinFacts(NONE.withDrops(List.of(deferred)));
+      }
+    }
+    return facts;
   }
 
   /** Returns the time of the latest drop, stale mark or cancellation, or 0. */

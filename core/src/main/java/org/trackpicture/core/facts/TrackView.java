@@ -83,6 +83,7 @@ public record TrackView(
 
   private static Origin findDropOrigin(TrackFacts facts) {
     return facts.drops().stream()
+        .filter(facts::isInForce)
         .max(Comparator.comparingLong(Drop::droppedAtMillis))
         .map(Drop::origin)
         .orElse(Origin.NONE);

@@ -59,7 +59,7 @@ final class VersionWriter {
             || contents.attributes().decisions().equals(held.attributes().decisions()))) {
       return limit.createRefusal(RefusalReason.OVERLOADED);
     }
-    batch.setFacts(contents.id(), facts);
+    batch.setFacts(contents, facts);
     if (held == null) {
       quota.onCreated(contents, clusterTimeMillis);
     } else if (contents.equals(held)) {
@@ -67,6 +67,23 @@ final class VersionWriter {
       return createSuperseded(held);
     }
     return appendVersion(held, contents);
+  }
+
+  /** The track shows what its tombstone has joined meanwhile. */
+  void reverseExpiry(TrackState held, long clusterTimeMillis) {
+    showFacts(
+        held,
+        settings.resolveExpiry(held, clusterTimeMillis),
+        log.getMemberState().getFacts(held, settings.precision()));
+  }
+
+  /** Appends {@code base} with the position and the view of {@code facts}, whatever the quotas. */
+  void showFacts(TrackState held, TrackState base, TrackFacts facts) {
+    TrackState contents =
+        TrackVersions.createContents(
+            held.id(), base, facts, TrackView.computeView(facts, settings), settings);
+    batch.setFacts(contents, facts);
+    appendVersion(held, contents);
   }
 
   Result appendVersion(@Nullable TrackState held, TrackState contents) {

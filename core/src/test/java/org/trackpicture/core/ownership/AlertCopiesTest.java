@@ -13,7 +13,7 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
-import org.trackpicture.testing.ExpectedFailure;
+import org.trackpicture.core.track.TrackState;
 
 /** Copies and echoes of a device's alerts and cancellations, each through another feed. */
 class AlertCopiesTest extends SequencedTrack {
@@ -243,24 +243,47 @@ class AlertCopiesTest extends SequencedTrack {
     expireTracksAt(2_301);
     assertThat(getState().isExpired()).isTrue();
 
+    TrackState tombstone = getState();
+
     assertThat(submitRequest(createEntry(580))).isInstanceOf(Result.Superseded.class);
-    assertThat(getState().dropped()).isTrue();
+    assertThat(getState()).isEqualTo(tombstone);
+    submitRequest(createReport(2_300));
+    assertThat(getState().dropped()).isFalse();
     assertThat(getAttributes().alerts()).isEmpty();
   }
 
   @Test
-  @ExpectedFailure(bug = "tombstone-forgets-position", message = "position after the revival")
   void lateAlertRevivesADroppedTrackAtItsLatestPosition() {
     submitRequest(createReport(1));
     submitRequest(new Request.Drop(ID, 1, createOrigin(40), 0, Set.of()));
     Request.Report latest = createReport(30);
     assertThat(submitRequest(latest)).isInstanceOf(Result.Superseded.class);
+    takeOverAtStandby();
+    submitRequest(createReport(20));
+    replaceOwner();
 
     assertUncertain(submitEvent(createAlert(10, SENSOR)));
 
     assertThat(getState().observation())
         .as("position after the revival")
         .isEqualTo(latest.observation());
+  }
+
+  @Test
+  void lateAlertRevivesAnExpiredTrackWithItsLatestLabel() {
+    submitRequest(createReport(1, null, "OLD"));
+    submitRequest(createDrop(40));
+    submitRequest(createReport(50));
+    expireTracksAt(2_000);
+    assertThat(getState().isExpired()).isTrue();
+    Quality longValidity = Quality.NONE.withValidity(86_400);
+    assertThat(submitRequest(createReport(30, SENSOR, Description.ofLabel("NEW"), longValidity)))
+        .isInstanceOf(Result.Superseded.class);
+    takeOverAtStandby();
+
+    submitRequest(createAlert(45, SENSOR));
+
+    assertThat(getAttributes().label()).isEqualTo("NEW");
   }
 
   private void assertUncertain(boolean hasAlert) {

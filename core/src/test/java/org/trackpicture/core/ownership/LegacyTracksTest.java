@@ -11,6 +11,7 @@ import org.trackpicture.core.facts.LegacyTracks;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.facts.TrackView;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
@@ -98,6 +99,31 @@ class LegacyTracksTest extends SequencedTrack {
 
     submitRequest(createAlert(500, SENSOR));
     assertThat(hasAlert(getState())).isTrue();
+  }
+
+  /** An alert of the second 3 is a late repetition in one history, and a new alert in another. */
+  @Test
+  void alertThatCanPrecedeAnUndatedCancellationIsUncertain() {
+    upgradeFormat2("b-a-o-tbl", "", true, true);
+
+    submitRequest(receiveAt(601, createAlert(1, SENSOR)));
+    assertThat(hasAlert(getState())).as("copy of the stored alert").isFalse();
+    submitRequest(receiveAt(602, createAlert(3, SENSOR)));
+    assertThat(getAttributes().alerts()).singleElement().matches(Alert::isOrderUncertain);
+    setClusterTime(610);
+    submitRequest(receiveAt(610, createAlert(610, SENSOR)));
+    assertThat(getAttributes().alerts())
+        .singleElement()
+        .matches(alert -> !alert.isOrderUncertain());
+  }
+
+  /** A report after a cancellation left no trace of the alert. */
+  @Test
+  void alertFromBeforeTheStoredPositionIsUncertain() {
+    upgradeFormat2("a-f-G", "", false, false);
+
+    submitRequest(receiveAt(601, createAlert(0, SENSOR)));
+    assertThat(getAttributes().alerts()).singleElement().matches(Alert::isOrderUncertain);
   }
 
   private void upgradeFormat2(

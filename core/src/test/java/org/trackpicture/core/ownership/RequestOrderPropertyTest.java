@@ -31,8 +31,8 @@ import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * Seeded histories of every kind of request, from up to 20 sources. They avoid the admission rules
- * that depend on order: requests by different clocks are more than 5 s apart, no drop precedes an
- * amendment, and a request that is refused because its track does not exist is sent again.
+ * that depend on order: requests by different clocks are more than 5 s apart, only a live track is
+ * amended, and a request that is refused because its track does not exist is sent again.
  */
 class RequestOrderPropertyTest {
   private static final int SEED_COUNT = 3_000;
@@ -65,6 +65,23 @@ class RequestOrderPropertyTest {
       history.assertView(history.deliverRequests(history.requests, false));
       history.assertView(history.deliverRequests(history.requests, true));
     }
+  }
+
+  @Test
+  void dropThatArrivesAfterALaterAmendmentAppliesOnceTheTrackIsReportedAgain() {
+    SequencedTrack track = new SequencedTrack();
+    track.submitRequest(track.createReport(1, Affiliation.HOSTILE, null));
+    track.submitRequest(track.createAlert(2, SequencedTrack.SENSOR));
+    track.submitRequest(track.createAmendment(30, "ALPHA"));
+    assertThat(track.submitRequest(track.createDrop(10))).isInstanceOf(Result.Superseded.class);
+    assertThat(SequencedTrack.hasAlert(track.getState())).isTrue();
+    track.takeOverAtStandby();
+
+    track.submitRequest(track.createReport(20));
+
+    assertThat(track.getAttributes().affiliation()).isEqualTo(Affiliation.UNKNOWN);
+    assertThat(track.getAttributes().alerts()).isEmpty();
+    assertThat(track.getAttributes().getShownLabel()).isEqualTo("ALPHA");
   }
 
   @Test
@@ -131,7 +148,7 @@ class RequestOrderPropertyTest {
     private final List<Request> requests = new ArrayList<>();
     private final List<Request> refusedRequests = new ArrayList<>();
     private double seconds;
-    private boolean hasDrop;
+    private boolean isDropped;
 
     /** Creates requests of one source, {@code intervalSeconds} apart, of the given kinds. */
     private History(int seed, double intervalSeconds, Predicate<Request> isIncluded) {
@@ -158,7 +175,9 @@ class RequestOrderPropertyTest {
             random.nextDouble() < tieProbability
                 ? 0
                 : seconds < 700 && random.nextInt(20) == 0 ? 601 : 6;
-        requests.add(createRequest("source" + random.nextInt(sourceCount)));
+        Request request = createRequest("source" + random.nextInt(sourceCount));
+        isDropped &= !(request instanceof Request.Report report && !report.isAlert());
+        requests.add(request);
       }
     }
 
@@ -175,7 +194,7 @@ class RequestOrderPropertyTest {
                     toMillis(seconds),
                     selectValue(null, AlertKind.EMERGENCY, AlertKind.BREACH)));
         case 4 -> {
-          hasDrop = true;
+          isDropped = true;
           yield random.nextBoolean()
               ? new Request.Drop(
                   ID,
@@ -187,7 +206,7 @@ class RequestOrderPropertyTest {
         }
         case 5 -> new Request.Naming(ID, source, selectValue("ALPHA", "BRAVO"), toMillis(seconds));
         case 6 ->
-            hasDrop
+            isDropped
                 ? createRequest(source)
                 : new Request.Amendment(
                     ID,

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Eras;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -82,16 +83,15 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
     }
     if (history.getAgeMillis(track.observation().time()) < -MAX_FUTURE_MILLIS)
       throw createViolation(process + " shows " + track + ", which is dated in the future");
-    requireSubmitted(process, track, getReportedObservation(track));
-    String label = track.attributes().label();
-    // A superseded claim is saved too, and an alert that revives its track can show it.
-    Effect claim = new Effect(track.id(), observationsByReportedLabel.getOrDefault(label, label));
-    if (!label.isEmpty() && !supersededResults.containsKey(claim)) {
-      if (unrefusedCounts.getOrDefault(claim, 0) == 0)
-        requireSubmitted(process, track, claim.value());
-      shownClaims.add(claim);
-    }
-
+    Attributes attributes = track.attributes();
+    boolean isRevivedByAlert =
+        attributes.isAlert()
+            && history.toMillis(track.observation().time()) <= attributes.getDroppedAtMillis();
+    if (isRevivedByAlert) requireUnrefused(process, track, getReportedObservation(track));
+    else requireSubmitted(process, track, getReportedObservation(track));
+    String label = attributes.label();
+    if (!label.isEmpty())
+      requireUnrefused(process, track, observationsByReportedLabel.getOrDefault(label, label));
     if (track.attributes().operatorLabel() != null)
       requireSubmitted(process, track, track.attributes().operatorLabel());
   }
@@ -115,6 +115,17 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
         .filter(other -> hasTimeOfAlert && other.withTime(shown.time()).equals(shown))
         .findAny()
         .orElse(shown);
+  }
+
+  /**
+   * What a superseded request states is saved too, and an alert that revives its track shows it.
+   */
+  private void requireUnrefused(SimulatedProcess process, TrackState track, Object value) {
+    Effect claim = new Effect(track.id(), value);
+    if (!supersededResults.containsKey(claim)) {
+      if (unrefusedCounts.getOrDefault(claim, 0) == 0) requireSubmitted(process, track, value);
+      shownClaims.add(claim);
+    }
   }
 
   private void requireSubmitted(SimulatedProcess process, TrackState track, Object value) {

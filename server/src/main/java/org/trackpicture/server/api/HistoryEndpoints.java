@@ -146,7 +146,8 @@ final class HistoryEndpoints {
 
   private void sendVersions(
       Exchange exchange, @Nullable String trackId, TrackFilter filter, Period period) {
-    ArchiveReader reader = archive.createReader(period.untilMillis());
+    ArchiveReader reader =
+        archive.createReader(period.untilMillis()).excludeDamage(trackId, period);
     List<Period> gaps = reader.findGaps(period);
     if (!gaps.isEmpty()) {
       exchange.getResponseHeaders().set(GAPS_HEADER, formatGaps(gaps));

@@ -39,6 +39,27 @@ public final class ArchiveReader {
     this.precision = precision;
   }
 
+  /**
+   * Returns a reader without the parts of files that damage has made unreadable for a query of
+   * {@code trackId}, or of every track if that is null, so that {@link #findGaps} includes them.
+   */
+  public ArchiveReader excludeDamage(@Nullable String trackId, Period period) {
+    List<Segment> intactSegments = new ArrayList<>();
+    for (Segment segment : segments) {
+      if (!period.overlapsPeriod(segment.period())) {
+        intactSegments.add(segment);
+        continue;
+      }
+      try (SegmentReader reader = new SegmentReader(segment, precision, trackId)) {
+        Optional.ofNullable(reader.findIntactPart(period.untilMillis()))
+            .ifPresent(intactSegments::add);
+      } catch (IOException exception) {
+        logDamage(segment, exception);
+      }
+    }
+    return new ArchiveReader(intactSegments, precision);
+  }
+
   /** Returns the parts of {@code period} that no segment covers, in order. */
   public List<Period> findGaps(Period period) {
     List<Period> recordedPeriods =
@@ -118,7 +139,7 @@ public final class ArchiveReader {
     return header;
   }
 
-  private static void logDamage(Segment segment, Exception cause) {
+  static void logDamage(Segment segment, Exception cause) {
     LOGGER.warn("cannot read all of {}: {}", segment.file(), cause.toString());
   }
 

@@ -21,7 +21,7 @@ import org.trackpicture.core.wire.MalformedDataException;
 /** Decodes a segment's chunks in order. Damage throws {@link MalformedDataException}. */
 final class SegmentReader implements Closeable {
   private interface FrameHandler {
-    void handleFrame(LogDecoder decoder, byte[] timeBytes, byte[] frame);
+    void handleFrame(int bucket, byte[] timeBytes, byte[] frame);
   }
 
   private final Segment segment;
@@ -74,7 +74,32 @@ final class SegmentReader implements Closeable {
 
   /** Applies the next chunk to {@link #getLiveTracks}. */
   void skipChunk(ChunkHeader header) throws IOException {
-    readFrames(header, (decoder, timeBytes, frame) -> decoder.decodeFrame(frame, (slot, t) -> {}));
+    readFrames(
+        header,
+        (bucket, timeBytes, frame) -> getDecoder(bucket).decodeFrame(frame, (slot, t) -> {}));
+  }
+
+  /**
+   * Returns the part of the segment before its first damaged chunk, or null if that is empty. It
+   * checks the chunks up to {@code untilMillis}, and decodes none.
+   */
+  @Nullable Segment findIntactPart(long untilMillis) throws IOException {
+    long intactMillis = 0;
+    try {
+      ChunkHeader header = peekHeader();
+      while (header != null && header.period().sinceMillis() <= untilMillis) {
+        readFrames(header, (bucket, timeBytes, frame) -> {});
+        intactMillis = header.period().untilMillis();
+        header = intactMillis > untilMillis ? null : peekHeader();
+      }
+      return segment;
+    } catch (IOException | MalformedDataException exception) {
+      ArchiveReader.logDamage(segment, exception);
+      return offset == 0
+          ? null
+          : new Segment(
+              segment.file(), new Period(segment.period().sinceMillis(), intactMillis), offset);
+    }
   }
 
   /** As {@link #skipChunk}, and returns the states in the order of their times. */
@@ -83,9 +108,9 @@ final class SegmentReader implements Closeable {
     List<TrackState> tracks = new ArrayList<>();
     readFrames(
         header,
-        (decoder, timeBytes, frame) -> {
+        (bucket, timeBytes, frame) -> {
           tracks.clear();
-          decoder.decodeFrame(frame, (slot, track) -> tracks.add(track));
+          getDecoder(bucket).decodeFrame(frame, (slot, track) -> tracks.add(track));
           addStates(header, tracks, BitSet.valueOf(timeBytes), states);
         });
     states.sort(Comparator.comparingLong(ShownState::shownAtMillis));
@@ -160,7 +185,7 @@ final class SegmentReader implements Closeable {
       if (trackId == null || bucket == selectedBucket) {
         ByteBuffer source = trackId == null ? frames : readBytes(channel, frameOffset, byteCount);
         ByteReader frame = new ByteReader(ChunkHeader.readChecked(source, byteCount));
-        handler.handleFrame(getDecoder(bucket), frame.readBytes(), frame.readRemainingBytes());
+        handler.handleFrame(bucket, frame.readBytes(), frame.readRemainingBytes());
       }
       frameOffset += byteCount;
     }

@@ -184,6 +184,8 @@ class TrackArchiveTest {
     Files.write(listFiles().get(0), content);
 
     assertThat(describeVersions("a")).containsExactly("1", "600 compacted gap", "601");
+    assertThat(findGaps())
+        .containsExactly(new Period(START_MILLIS + 1_001, START_MILLIS + 599_999));
     assertThat(archive.createReader(nowMillis).readPicture(START_MILLIS + 5_000)).isEmpty();
   }
 
@@ -269,7 +271,8 @@ class TrackArchiveTest {
   }
 
   private List<Period> findGaps() {
-    return archive.createReader(nowMillis).findGaps(new Period(START_MILLIS, nowMillis));
+    Period period = new Period(START_MILLIS, nowMillis);
+    return archive.createReader(nowMillis).excludeDamage("a", period).findGaps(period);
   }
 
   private List<ShownState> readStates(String trackId, Period period) {
