@@ -13,6 +13,9 @@ maintained pure-Java library for ASTERIX or pcap was at hand.
 - A track number keeps its last address for records that omit it. Otherwise one missed Mode S reply would make a second symbol.
 - A number is reused after its start or end flag, after a jump of 20 km plus 3 km/s, or after two minutes' absence while its sensor kept
   sending. Plain silence was rejected: a link outage would erase every officer's amendment.
+- A feed forgets its numbers when it restarts, so the owner also starts a new track for an `asterix:` id that its sensor has ended or
+  that is confirmed at an implausible position. An independent test found that such a number inherited "hostile" 220 km away. It also found
+  that a first record without a position lost the start, and that a duplicate address kept two aircraft in one track.
 - A radar's targets wait up to 15 s for its CAT034 position, which replaces a configured one because radars move.
 - Mode 4 and 5 replies set no affiliation. That is an officer's or a fusion system's decision.
 

@@ -116,8 +116,11 @@ final class PositionRules {
         || (intervalMillis == 0 && enteredAtMillis <= attributes.lineage().enteredAtMillis())) {
       return isReachable ? Verdict.KEEPS : Verdict.DISCARDS;
     }
-    if (report.quality().startsTrack()
-        && (intervalMillis > NEW_TRACK_REPETITION_MILLIS || !isReachable)) {
+    // A feed that has restarted cannot know that its sensor has reused a number meanwhile.
+    boolean isTrackNumber = !isExact && held.id().startsWith(TrackState.TRACK_NUMBER_PREFIX);
+    if ((report.quality().startsTrack()
+            && (intervalMillis > NEW_TRACK_REPETITION_MILLIS || !isReachable))
+        || (isTrackNumber && followsWithdrawal(held, report))) {
       return new Verdict(Outcome.STARTS_TRACK, position);
     }
     if (report.quality().isUndated() && undatedObservations.isCopyOrEarlier(report, held)) {
@@ -126,10 +129,13 @@ final class PositionRules {
     if (held.dropped()) {
       return new Verdict(Outcome.MOVES, position);
     }
-    if (!isReachable
-        && !isReachableInNextDomain(held, report, getNextDomain.get())
-        && !confirmRelocation(held, report)) {
-      return Verdict.IMPLAUSIBLE;
+    if (!isReachable && !isReachableInNextDomain(held, report, getNextDomain.get())) {
+      if (!confirmRelocation(held, report)) {
+        return Verdict.IMPLAUSIBLE;
+      }
+      if (isTrackNumber) {
+        return new Verdict(Outcome.STARTS_TRACK, position);
+      }
     }
     if (!isExact
         && intervalMillis < getGoodPositionMillis(attributes)
@@ -150,6 +156,12 @@ final class PositionRules {
             report.isAlert()
                 ? quality.withValidity(attributes.quality().validitySeconds())
                 : quality));
+  }
+
+  private boolean followsWithdrawal(TrackState held, Request.Report report) {
+    return held.attributes().isWithdrawn()
+        && precision.toMillis(report.observation().time())
+            > memberState.getFacts(held, precision).getLastRemovalMillis();
   }
 
   /** A confirmed relocation takes the track over too. */

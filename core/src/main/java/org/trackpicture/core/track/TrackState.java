@@ -16,6 +16,9 @@ public record TrackState(
     Observation observation,
     Attributes attributes,
     boolean dropped) {
+  /** Begins an id that is a radar's track number, which the radar reuses for other objects. */
+  public static final String TRACK_NUMBER_PREFIX = "asterix:";
+
   /** Returns the same version with other contents. The owner assigns the result its own version. */
   public TrackState withContents(
       Observation newObservation, Attributes newAttributes, boolean newDropped) {

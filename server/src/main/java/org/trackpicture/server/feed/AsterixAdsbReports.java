@@ -58,11 +58,9 @@ final class AsterixAdsbReports {
             ? record.readCode(TRACK_NUMBER, 4, 12)
             : AsterixTarget.NO_TRACK_NUMBER;
     int addressType = record.readCode(DESCRIPTOR, 0, 3);
-    // Only their track numbers keep two aircraft with one address apart.
-    target.address =
-        addressType == DUPLICATE_ADDRESS_TYPE && record.hasItem(TRACK_NUMBER)
-            ? 0
-            : record.readCode(ADDRESS, 0, 24);
+    target.hasDuplicateAddress =
+        addressType == DUPLICATE_ADDRESS_TYPE && record.hasItem(TRACK_NUMBER);
+    target.address = target.hasDuplicateAddress ? 0 : record.readCode(ADDRESS, 0, 24);
     target.isIcaoAddress = addressType == ICAO_ADDRESS_TYPE;
     target.isSimulated =
         record.readFlag(DESCRIPTOR, SIMULATED_BIT) || record.readFlag(DESCRIPTOR, TEST_TARGET_BIT);

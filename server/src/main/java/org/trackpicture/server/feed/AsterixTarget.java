@@ -25,6 +25,10 @@ final class AsterixTarget {
   int address;
 
   boolean isIcaoAddress = true;
+
+  /** Whether another aircraft states the same address, so that only the number tells them apart. */
+  boolean hasDuplicateAddress;
+
   boolean isFirstRecord;
   boolean isLastRecord;
 
@@ -47,6 +51,10 @@ final class AsterixTarget {
   boolean statesEmergency;
 
   @Nullable Distress emergency;
+
+  boolean hasPosition() {
+    return !Double.isNaN(latitude) && (latitude != 0 || longitude != 0);
+  }
 
   /** Pressure altitude has precedence, because ADS-B feeds give it for the same aircraft. */
   void setAltitude(double pressureAltitude, double geometricAltitude) {

@@ -10,6 +10,7 @@ import org.trackpicture.core.track.Displacement;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.collection.LruMap;
 import org.trackpicture.server.report.Distress;
 import org.trackpicture.server.report.OptionalValues;
@@ -44,6 +45,8 @@ final class AsterixTracks {
 
   /**
    * The object that a track number last stood for. {@code addressId} is null without an address.
+   *
+   * @param isStartPending whether the object is new, and has had no position to report that with
    */
   private record Use(
       String trackId,
@@ -51,7 +54,8 @@ final class AsterixTracks {
       long timeMillis,
       double latitude,
       double longitude,
-      boolean hasEnded) {}
+      boolean hasEnded,
+      boolean isStartPending) {}
 
   /** A sensor's name has 16 bits, which bounds these. */
   private final Map<String, Sensor> sensorsByName = new HashMap<>();
@@ -71,16 +75,25 @@ final class AsterixTracks {
     Use previous = usesByNumber.get(number);
     boolean startsTrack =
         previous == null ? target.isFirstRecord : isReused(previous, target, timeMillis, sensor);
+    boolean keepsAddress = !startsTrack && !target.hasDuplicateAddress;
     String addressId =
         target.address != 0
             ? TransponderIds.formatAircraftAddress(target.address, target.isIcaoAddress)
-            : (previous == null || startsTrack) ? null : previous.addressId();
+            : previous != null && keepsAddress ? previous.addressId() : null;
     if (addressId == null && target.trackNumber == AsterixTarget.NO_TRACK_NUMBER) {
       sink.onEvent("without_track");
       return;
     }
     String trackId =
-        addressId != null ? addressId : "asterix:" + sensorName + ":" + target.trackNumber;
+        addressId != null
+            ? addressId
+            : TrackState.TRACK_NUMBER_PREFIX + sensorName + ":" + target.trackNumber;
+    boolean continuesObject = previous != null && !startsTrack;
+    // The number's own id can still stand for an earlier object.
+    startsTrack |=
+        previous != null
+            && !isLate(previous, timeMillis)
+            && (previous.isStartPending() || previous.addressId() != null);
     reportValues(trackId, target, startsTrack && addressId == null, timeMillis, isDated, sink);
     reportSignal(sensorName, trackId, target, timeMillis, isDated, sink);
     // The record that ends a track can repeat the time of its last position.
@@ -102,15 +115,17 @@ final class AsterixTracks {
         && !previous.hasEnded()) {
       sink.onDelete(previous.trackId(), timeMillis, false);
     }
+    Use located = continuesObject && !target.hasPosition() ? previous : null;
     usesByNumber.put(
         number,
         new Use(
             trackId,
             addressId,
             timeMillis,
-            target.latitude,
-            target.longitude,
-            target.isLastRecord));
+            located != null ? located.latitude() : target.latitude,
+            located != null ? located.longitude() : target.longitude,
+            target.isLastRecord,
+            startsTrack && !target.hasPosition()));
   }
 
   /** Redundant networks deliver each record twice. A larger step back comes from a wrong clock. */
@@ -143,7 +158,7 @@ final class AsterixTracks {
       long timeMillis,
       boolean isDated,
       FeedSink sink) {
-    if (Double.isNaN(target.latitude) || (target.latitude == 0 && target.longitude == 0)) {
+    if (!target.hasPosition()) {
       sink.onEvent("without_position");
       return;
     }

@@ -134,6 +134,28 @@ class AsterixDecoderTest {
   }
 
   @Test
+  void startWithoutAPositionIsReportedWithTheNextPosition() {
+    sendTrack(0, "");
+    sendTrack(4, "13=0120 5=0000000000000000");
+    sendTrack(8, "");
+    sendTrack(12, "");
+
+    assertThat(sink.reports)
+        .extracting(report -> report.quality().startsTrack())
+        .containsExactly(false, true, false);
+  }
+
+  @Test
+  void aircraftWithADuplicateAddressReturnsToItsTrackNumber() {
+    decodeAt(0, createAdsbReport(""));
+    decodeAt(1, createAdsbReport("2=20 12=%06x".formatted((NOW_SECONDS + 1) * 128)));
+
+    assertThat(sink.reports)
+        .extracting(SensorReport::trackId, report -> report.quality().startsTrack())
+        .containsExactly(tuple("icao:4b1908", false), tuple(TRACK_ID, true));
+  }
+
+  @Test
   void numberThatARunningSensorLongOmittedIsReusedWithoutItsAddress() {
     sendTrack(0, "");
     sendTrack(4, ADDRESS);
