@@ -108,8 +108,8 @@ final class AddedPeers {
   private void receivePlaintext(Peer peer, PacketType type, ByteReader reader, long nowMillis) {
     if (type == PacketType.CONTROL
         && reader.hasRemaining()
-        && reader.readEnum(ControlMessage.values()) == ControlMessage.ROSTER_PART) {
-      Roster roster = peer.transfer.receivePart(reader, nowMillis);
+        && ControlMessage.readFrom(reader) instanceof ControlMessage.RosterPart part) {
+      Roster roster = peer.transfer.receivePart(part, nowMillis);
       if (roster != null
           && roster.version() >= peer.certificate.rosterVersion()
           && roster.isMember(peer.certificate.postId())

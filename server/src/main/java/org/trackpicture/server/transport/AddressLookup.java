@@ -8,8 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * Lets two posts that have both moved find each other through a third. It tells them unasked if it
@@ -25,7 +23,7 @@ final class AddressLookup {
   private static final int SIMULTANEOUS_MOVE_MILLIS = 5000;
 
   /** This many IPv6 addresses fit one datagram. */
-  private static final int MAX_POSTS_PER_MESSAGE = 48;
+  private static final int MAX_POSTS_PER_MESSAGE = 36;
 
   private final Map<Integer, SecureChannel> channelsByPostId;
   private final Map<Integer, Long> movedAtMillisByPostId = new HashMap<>();
@@ -80,47 +78,41 @@ final class AddressLookup {
     if (!missingIds.isEmpty() && !responders.isEmpty()) {
       nextQueryMillis = nowMillis + QUERY_INTERVAL_MILLIS;
       Collections.shuffle(missingIds);
-      ByteWriter writer = ControlMessage.ADDRESS_QUERY.createWriter();
-      missingIds.stream().limit(MAX_POSTS_PER_MESSAGE).forEach(writer::writeUnsigned);
       responders
           .get(ThreadLocalRandom.current().nextInt(responders.size()))
-          .sendPacket(PacketType.CONTROL, writer.toByteArray(), nowMillis);
+          .sendControl(
+              new ControlMessage.AddressQuery(
+                  missingIds.stream().limit(MAX_POSTS_PER_MESSAGE).toList()),
+              nowMillis);
     }
   }
 
-  void receiveQuery(SecureChannel sender, ByteReader reader, long nowMillis) {
-    List<Integer> postIds = new ArrayList<>();
-    while (reader.hasRemaining()) {
-      postIds.add(reader.readUnsignedInt());
-    }
-    sendAddresses(sender, postIds, nowMillis);
+  void receiveAddresses(ControlMessage.Addresses message) {
+    message
+        .addressesByPostId()
+        .forEach(
+            (postId, address) -> {
+              SecureChannel subject = channelsByPostId.get(postId);
+              if (subject != null) {
+                subject.address.recordReport(address.toSocketAddress());
+              }
+            });
   }
 
-  void receiveAddresses(ByteReader reader) {
-    while (reader.hasRemaining()) {
-      SecureChannel subject = channelsByPostId.get(reader.readUnsignedInt());
-      InetSocketAddress address = ControlMessage.readAddress(reader);
-      if (subject != null) {
-        subject.address.recordReport(address);
-      }
-    }
-  }
-
-  private void sendAddresses(SecureChannel receiver, Collection<Integer> postIds, long nowMillis) {
-    ByteWriter writer = ControlMessage.ADDRESSES.createWriter();
-    int addressCount = 0;
+  void sendAddresses(SecureChannel receiver, Collection<Integer> postIds, long nowMillis) {
+    Map<Integer, ControlMessage.Address> addressesByPostId = new HashMap<>();
     for (int postId : postIds) {
       SecureChannel subject = channelsByPostId.get(postId);
       InetSocketAddress address =
           subject == null || subject == receiver
               ? null
               : subject.address.getRecentAddress(MAX_ANSWER_AGE_MILLIS, nowMillis);
-      if (address != null && addressCount++ < MAX_POSTS_PER_MESSAGE) {
-        ControlMessage.writeAddress(address, writer.writeUnsigned(postId));
+      if (address != null && addressesByPostId.size() < MAX_POSTS_PER_MESSAGE) {
+        addressesByPostId.put(postId, ControlMessage.Address.fromSocketAddress(address));
       }
     }
-    if (addressCount > 0) {
-      receiver.sendPacket(PacketType.CONTROL, writer.toByteArray(), nowMillis);
+    if (!addressesByPostId.isEmpty()) {
+      receiver.sendControl(new ControlMessage.Addresses(addressesByPostId), nowMillis);
     }
   }
 }

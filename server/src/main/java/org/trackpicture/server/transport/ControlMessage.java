@@ -3,53 +3,88 @@ package org.trackpicture.server.transport;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
+import org.trackpicture.core.wire.RecordCodec;
+import org.trackpicture.server.config.SignedRevocation;
 
-/** The first byte of a {@link PacketType#CONTROL} packet's plaintext. */
-enum ControlMessage {
-  /** The ids of posts that the sender cannot find. */
-  ADDRESS_QUERY,
-  /** Post ids, each with the address at which the sender last heard that post. */
-  ADDRESSES,
-  /** The contents of {@link #PROFILE}, to which the receiver answers with its own. */
-  PROFILE_REQUEST,
-  /** The address at which the sender hears the receiver, and the sender's {@link PeerProfile}. */
-  PROFILE,
+/**
+ * A {@link PacketType#CONTROL} packet's plaintext: an index in {@link #TYPES}, and tagged fields.
+ */
+sealed interface ControlMessage {
+  List<Class<? extends Record>> TYPES =
+      List.of(
+          AddressQuery.class,
+          Addresses.class,
+          Profile.class,
+          Retirement.class,
+          RosterRequest.class,
+          RosterPart.class,
+          Undo.class);
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Address(byte[] host, int port) {
+    private static final int MAX_PORT = 65_535;
+
+    static Address fromSocketAddress(InetSocketAddress address) {
+      return new Address(address.getAddress().getAddress(), address.getPort());
+    }
+
+    InetSocketAddress toSocketAddress() {
+      if (port < 1 || port > MAX_PORT) {
+        throw new MalformedDataException("port " + port + " is outside 1 to " + MAX_PORT);
+      }
+      try {
+        return new InetSocketAddress(InetAddress.getByAddress(host), port);
+      } catch (UnknownHostException exception) {
+        throw new MalformedDataException(
+            "IP address has " + host.length + " bytes, expected 4 or 16");
+      }
+    }
+  }
+
+  /** The posts that the sender cannot find. */
+  record AddressQuery(List<Integer> postIds) implements ControlMessage {}
+
+  /** The addresses at which the sender last heard these posts. */
+  record Addresses(Map<Integer, Address> addressesByPostId) implements ControlMessage {}
+
   /**
-   * A post's id, and the bit set of the posts that are retired in its roster, which includes the
-   * receiver.
+   * @param receiverAddress the address at which the sender hears the receiver
+   * @param isRequest whether the receiver answers with its own profile
    */
-  RETIREMENT,
-  /** An offset in the receiver's encoded roster. */
-  ROSTER_REQUEST,
-  /** The roster's version, the offset, whether this part is the last, and its bytes. */
-  ROSTER_PART,
+  record Profile(Address receiverAddress, PeerProfile profile, boolean isRequest)
+      implements ControlMessage {}
+
+  /** The posts that are retired in the roster of {@code issuerId}, which include the receiver. */
+  record Retirement(int issuerId, BitSet retiredPostIds) implements ControlMessage {}
+
+  /** Asks for the receiver's encoded roster from {@code offset} on. */
+  record RosterRequest(int offset) implements ControlMessage {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record RosterPart(int rosterVersion, int offset, boolean isLast, byte[] bytes)
+      implements ControlMessage {}
+
   /** The signed revocation of a history. */
-  UNDO;
+  record Undo(SignedRevocation revocation) implements ControlMessage {}
 
-  private static final int MAX_PORT = 65_535;
-
-  ByteWriter createWriter() {
-    return new ByteWriter().writeByte(ordinal());
+  default byte[] encodePlaintext() {
+    return new ByteWriter()
+        .writeByte(TYPES.indexOf(getClass()))
+        .writeRemainingBytes(RecordCodec.encode((Record) this))
+        .toByteArray();
   }
 
-  static void writeAddress(InetSocketAddress address, ByteWriter writer) {
-    writer.writeBytes(address.getAddress().getAddress()).writeUnsigned(address.getPort());
-  }
-
-  static InetSocketAddress readAddress(ByteReader reader) {
-    byte[] host = reader.readBytes();
-    int port = reader.readUnsignedInt();
-    if (port < 1 || port > MAX_PORT) {
-      throw new MalformedDataException("port " + port + " is outside 1 to " + MAX_PORT);
+  static ControlMessage readFrom(ByteReader reader) {
+    int index = reader.readUnsignedInt();
+    if (index >= TYPES.size()) {
+      throw new MalformedDataException("control message type " + index + " is unknown");
     }
-    try {
-      return new InetSocketAddress(InetAddress.getByAddress(host), port);
-    } catch (UnknownHostException exception) {
-      throw new MalformedDataException(
-          "IP address has " + host.length + " bytes, expected 4 or 16");
-    }
+    return (ControlMessage) RecordCodec.decode(reader.readRemainingBytes(), TYPES.get(index));
   }
 }

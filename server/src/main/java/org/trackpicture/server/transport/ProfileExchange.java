@@ -6,9 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.RecordCodec;
 import org.trackpicture.server.config.HostPort;
 
 /**
@@ -46,7 +43,7 @@ final class ProfileExchange {
           if (((peer.isProfileDue && isHeard) || channel.address.hasUntestedCandidate())
               && nowMillis >= peer.nextRequestMillis) {
             peer.nextRequestMillis = nowMillis + REQUEST_INTERVAL_MILLIS;
-            sendProfile(ControlMessage.PROFILE_REQUEST, peer, channel, nowMillis);
+            sendProfile(true, peer, channel, nowMillis);
           }
         });
     List<Integer> postIds = List.copyOf(movedIds);
@@ -55,14 +52,15 @@ final class ProfileExchange {
   }
 
   void receiveProfile(
-      int postId, SecureChannel channel, ControlMessage kind, ByteReader reader, long nowMillis) {
+      int postId, SecureChannel channel, ControlMessage.Profile message, long nowMillis) {
     directory.recordAddress(
-        directory.getLocalPostId(), HostPort.fromSocketAddress(ControlMessage.readAddress(reader)));
-    directory.recordProfile(postId, RecordCodec.read(reader, PeerProfile.class));
+        directory.getLocalPostId(),
+        HostPort.fromSocketAddress(message.receiverAddress().toSocketAddress()));
+    directory.recordProfile(postId, message.profile());
     Peer peer = updatePeer(postId, channel, nowMillis);
     peer.isProfileDue = false;
-    if (kind == ControlMessage.PROFILE_REQUEST) {
-      sendProfile(ControlMessage.PROFILE, peer, channel, nowMillis);
+    if (message.isRequest()) {
+      sendProfile(false, peer, channel, nowMillis);
     }
   }
 
@@ -83,16 +81,18 @@ final class ProfileExchange {
     return peer;
   }
 
-  private void sendProfile(ControlMessage kind, Peer peer, SecureChannel channel, long nowMillis) {
+  private void sendProfile(boolean isRequest, Peer peer, SecureChannel channel, long nowMillis) {
     if (peer.address == null) {
       // The peer was never heard, and only data starts a handshake.
       channel.sendPacket(PacketType.DATA, new byte[0], nowMillis);
       return;
     }
-    ByteWriter writer = kind.createWriter();
-    ControlMessage.writeAddress(peer.address, writer);
-    RecordCodec.write(directory.getLocalProfile(), writer);
-    channel.sendPacket(PacketType.CONTROL, writer.toByteArray(), nowMillis);
+    channel.sendControl(
+        new ControlMessage.Profile(
+            ControlMessage.Address.fromSocketAddress(peer.address),
+            directory.getLocalProfile(),
+            isRequest),
+        nowMillis);
   }
 
   /** Makes the next packet of {@code postId} replace an address that an administrator has set. */

@@ -1,7 +1,6 @@
 package org.trackpicture.server.transport;
 
 import java.net.InetSocketAddress;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.trackpicture.core.host.Interval;
@@ -39,15 +38,14 @@ final class RetiredPeer {
     if (plaintext == null) {
       return;
     }
-    if (type == PacketType.CONTROL
-        && plaintext.length > 0
-        && plaintext[0] == ControlMessage.RETIREMENT.ordinal()) {
+    ControlMessage message =
+        type == PacketType.CONTROL && plaintext.length > 0
+            ? ControlMessage.readFrom(new ByteReader(plaintext))
+            : null;
+    if (message instanceof ControlMessage.Retirement) {
       lastNoticeMillis = nowMillis;
-    }
-    if (type == PacketType.CONTROL
-        && plaintext.length > 0
-        && plaintext[0] == ControlMessage.UNDO.ordinal()) {
-      undoExchange.receiveUndo(new ByteReader(Arrays.copyOfRange(plaintext, 1, plaintext.length)));
+    } else if (message instanceof ControlMessage.Undo undo) {
+      undoExchange.receiveUndo(undo.revocation());
     }
     if (noticeInterval.isDue(nowMillis, NOTICE_INTERVAL_MILLIS)) {
       undoExchange.sendUndos(channel, nowMillis);

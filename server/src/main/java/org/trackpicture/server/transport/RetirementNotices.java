@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Interval;
-import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.server.transport.PeerDirectory.RetirementNotice;
 
 /**
@@ -41,11 +40,10 @@ final class RetirementNotices {
             .toList());
   }
 
-  void receiveNotice(int senderId, ByteReader reader, long nowMillis) {
-    int issuerId = reader.readUnsignedInt();
+  void receiveNotice(int senderId, ControlMessage.Retirement message, long nowMillis) {
+    int issuerId = message.issuerId();
     RetirementNotice notice =
-        new RetirementNotice(
-            senderId, BitSet.valueOf(reader.readBytes()).stream().boxed().toList());
+        new RetirementNotice(senderId, message.retiredPostIds().stream().boxed().toList());
     SecureChannel issuer = channelsByPostId.get(issuerId);
     if (issuerId == senderId) {
       noticesByIssuerId.put(issuerId, notice);
@@ -90,10 +88,6 @@ final class RetirementNotices {
   private static byte[] encodeNotice(int issuerId, List<Integer> retiredPostIds) {
     BitSet postIds = new BitSet();
     retiredPostIds.forEach(postIds::set);
-    return ControlMessage.RETIREMENT
-        .createWriter()
-        .writeUnsigned(issuerId)
-        .writeBytes(postIds.toByteArray())
-        .toByteArray();
+    return new ControlMessage.Retirement(issuerId, postIds).encodePlaintext();
   }
 }

@@ -26,20 +26,19 @@ final class RosterTransfer {
   }
 
   static void answerRequest(
-      SecureChannel channel, ByteReader request, Roster roster, long nowMillis) {
+      SecureChannel channel, ControlMessage.RosterRequest request, Roster roster, long nowMillis) {
     ByteWriter writer = new ByteWriter();
     roster.writeTo(writer);
     byte[] bytes = writer.toByteArray();
-    int offset = Math.min(request.readUnsignedInt(), bytes.length);
+    int offset = Math.max(0, Math.min(request.offset(), bytes.length));
     int endOffset = Math.min(offset + PART_BYTES, bytes.length);
-    ByteWriter part =
-        ControlMessage.ROSTER_PART
-            .createWriter()
-            .writeUnsigned(roster.version())
-            .writeUnsigned(offset)
-            .writeBoolean(endOffset == bytes.length)
-            .writeRemainingBytes(Arrays.copyOfRange(bytes, offset, endOffset));
-    channel.sendPacket(PacketType.CONTROL, part.toByteArray(), nowMillis);
+    channel.sendControl(
+        new ControlMessage.RosterPart(
+            roster.version(),
+            offset,
+            endOffset == bytes.length,
+            Arrays.copyOfRange(bytes, offset, endOffset)),
+        nowMillis);
   }
 
   void sendRequestIfDue(long nowMillis) {
@@ -49,18 +48,17 @@ final class RosterTransfer {
   }
 
   /** Returns the roster if {@code part} completes it. A part of another version restarts it. */
-  @Nullable Roster receivePart(ByteReader part, long nowMillis) {
-    int version = part.readUnsignedInt();
+  @Nullable Roster receivePart(ControlMessage.RosterPart part, long nowMillis) {
+    int version = part.rosterVersion();
     if (version != rosterVersion || receivedBytes.getLength() > MAX_ROSTER_BYTES) {
       rosterVersion = version;
       receivedBytes.clear();
     }
-    if (part.readUnsignedInt() != receivedBytes.getLength()) {
+    if (part.offset() != receivedBytes.getLength()) {
       return null;
     }
-    boolean isLast = part.readBoolean();
-    receivedBytes.writeRemainingBytes(part.readRemainingBytes());
-    if (!isLast) {
+    receivedBytes.writeRemainingBytes(part.bytes());
+    if (!part.isLast()) {
       sendRequest(nowMillis);
       return null;
     }
@@ -71,8 +69,6 @@ final class RosterTransfer {
 
   private void sendRequest(long nowMillis) {
     nextRequestMillis = nowMillis + RETRY_INTERVAL_MILLIS;
-    ByteWriter request =
-        ControlMessage.ROSTER_REQUEST.createWriter().writeUnsigned(receivedBytes.getLength());
-    channel.sendPacket(PacketType.CONTROL, request.toByteArray(), nowMillis);
+    channel.sendControl(new ControlMessage.RosterRequest(receivedBytes.getLength()), nowMillis);
   }
 }

@@ -98,6 +98,10 @@ final class SecureChannel {
     return Arrays.equals(publicKey, parties.peerPublicKey());
   }
 
+  void sendControl(ControlMessage message, long nowMillis) {
+    sendPacket(PacketType.CONTROL, message.encodePlaintext(), nowMillis);
+  }
+
   /**
    * Sends {@code plaintext}. Without a key, data waits for the handshake and a control message is
    * discarded.

@@ -440,24 +440,24 @@ public final class UdpTransport implements Network, Closeable {
   private void dispatchControl(int senderId, SecureChannel channel, ByteReader reader) {
     long nowMillis = clock.getMonotonicMillis();
     try {
-      ControlMessage kind = reader.readEnum(ControlMessage.values());
-      switch (kind) {
-        case RETIREMENT -> {
-          retirementNotices.receiveNotice(senderId, reader, nowMillis);
-          undoExchange.sendUndos(channel, nowMillis);
-        }
-        case UNDO -> undoExchange.receiveUndo(reader);
-        case ROSTER_REQUEST ->
-            RosterTransfer.answerRequest(channel, reader, directory.getRoster(), nowMillis);
-        case ROSTER_PART -> {
-          RosterTransfer transfer = transfersByChannel.get(channel);
-          Roster roster = transfer == null ? null : transfer.receivePart(reader, nowMillis);
-          fetchedRoster = roster != null ? roster : fetchedRoster;
-        }
-        case ADDRESS_QUERY -> lookup.receiveQuery(channel, reader, nowMillis);
-        case ADDRESSES -> lookup.receiveAddresses(reader);
-        case PROFILE_REQUEST, PROFILE ->
-            profiles.receiveProfile(senderId, channel, kind, reader, nowMillis);
+      ControlMessage message = ControlMessage.readFrom(reader);
+      if (message instanceof ControlMessage.Retirement retirement) {
+        retirementNotices.receiveNotice(senderId, retirement, nowMillis);
+        undoExchange.sendUndos(channel, nowMillis);
+      } else if (message instanceof ControlMessage.Undo undo) {
+        undoExchange.receiveUndo(undo.revocation());
+      } else if (message instanceof ControlMessage.RosterRequest request) {
+        RosterTransfer.answerRequest(channel, request, directory.getRoster(), nowMillis);
+      } else if (message instanceof ControlMessage.RosterPart part) {
+        RosterTransfer transfer = transfersByChannel.get(channel);
+        Roster roster = transfer == null ? null : transfer.receivePart(part, nowMillis);
+        fetchedRoster = roster != null ? roster : fetchedRoster;
+      } else if (message instanceof ControlMessage.AddressQuery query) {
+        lookup.sendAddresses(channel, query.postIds(), nowMillis);
+      } else if (message instanceof ControlMessage.Addresses addresses) {
+        lookup.receiveAddresses(addresses);
+      } else if (message instanceof ControlMessage.Profile profile) {
+        profiles.receiveProfile(senderId, channel, profile, nowMillis);
       }
     } catch (MalformedDataException exception) {
       socket.countDrop(DropReason.MALFORMED);

@@ -3,8 +3,6 @@ package org.trackpicture.server.transport;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.RecordCodec;
 import org.trackpicture.server.config.SignedRevocation;
 
 /**
@@ -23,14 +21,11 @@ final class UndoExchange {
 
   void sendUndos(SecureChannel channel, long nowMillis) {
     for (SignedRevocation undo : source.get()) {
-      byte[] plaintext =
-          ControlMessage.UNDO.createWriter().writeBytes(RecordCodec.encode(undo)).toByteArray();
-      channel.sendPacket(PacketType.CONTROL, plaintext, nowMillis);
+      channel.sendControl(new ControlMessage.Undo(undo), nowMillis);
     }
   }
 
-  void receiveUndo(ByteReader reader) {
-    SignedRevocation undo = RecordCodec.read(reader, SignedRevocation.class);
+  void receiveUndo(SignedRevocation undo) {
     if (SignedRevocation.namesHistory(undo.credential())) {
       receiver.accept(undo);
     }
