@@ -104,9 +104,18 @@ export class FilteredTracks {
       newestTracks: slots
         .slice(-NAMED_ALERT_TRACK_COUNT)
         .reverse()
-        .map((slot) => this.getView(slot)),
+        .map((slot) => this.getAlertView(slot)),
       sinceMillis: times.reduce((first, time) => Math.min(first, time), Infinity),
     };
+  }
+
+  /** An alert is reported at the latest position, also if its symbol is at an older, saved one. */
+  private getAlertView(slot: number): TrackView {
+    const view = this.getView(slot);
+    const contact = this.picture.localLayer.findEntry(slot)?.contact;
+    return contact && contact.observed_at > view.observedAt
+      ? { ...view, latitude: contact.lat, longitude: contact.lon }
+      : view;
   }
 
   getName(slot: number): string {

@@ -69,6 +69,17 @@ test("an unsaved alert stays on a saved track with a later position", () => {
   assert.equal(createScene(picture).realAlerts.alertCount, 1);
 });
 
+test("the banner of an unsaved alert keeps its position when that is detached", () => {
+  const picture = createPicture([{ observedAt: 4000, latitude: 0.4 }]);
+  picture.localLayer.setContact({
+    ...CONTACT,
+    known: true,
+    detached: true,
+    alerts: [{ kind: "emergency", unsaved: true }],
+  });
+  assert.equal(createScene(picture).realAlerts.newestTracks[0].latitude, 0.5);
+});
+
 test("a detached position is a mark beside the saved track", () => {
   const picture = createPicture([{ label: "SAVED" }]);
   picture.localLayer.setContact({ ...CONTACT, known: true, detached: true });

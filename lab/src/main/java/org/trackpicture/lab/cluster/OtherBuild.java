@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.trackpicture.server.config.ClusterFile;
 import org.trackpicture.server.config.ClusterSpec;
 import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.config.PostSpec;
@@ -46,6 +47,22 @@ public record OtherBuild(String launcher) {
     } finally {
       Files.delete(rosterFile);
     }
+    replaceAdminUrls(spec.posts(), directory.resolve(ClusterFile.FILE_NAME));
+  }
+
+  /**
+   * {@code init} derives each URL from the peer address. Only the lab's namespaces route that one,
+   * so an {@code admin} command would send its token along the machine's default route.
+   */
+  static void replaceAdminUrls(List<PostSpec> posts, Path clusterFile) throws IOException {
+    String text = Files.readString(clusterFile);
+    for (PostSpec post : posts) {
+      String peerHost = HostPort.parse(post.peerAddress()).host();
+      int httpPort = HostPort.parse(post.httpAddress()).port();
+      text =
+          text.replace("://" + peerHost + ":" + httpPort + '"', "://" + post.httpAddress() + '"');
+    }
+    Files.writeString(clusterFile, text);
   }
 
   ProcessBuilder createProcessBuilder(Path configFile, List<String> jvmOptions) {

@@ -54,6 +54,8 @@ sealed interface ControlMessage {
   record Addresses(Map<Integer, Address> addressesByPostId) implements ControlMessage {}
 
   /**
+   * What the sender tells the receiver about both.
+   *
    * @param receiverAddress the address at which the sender hears the receiver
    * @param isRequest whether the receiver answers with its own profile
    */
