@@ -129,7 +129,9 @@ final class AlertOrder {
   }
 
   private State computeState(Event alert) {
-    if (alert.isExpired() || findOperatorDrops(alert).findAny().isPresent()) {
+    if (alert.isExpired()
+        || FederatedFacts.isRetracted(facts, alert.key().scope())
+        || findOperatorDrops(alert).findAny().isPresent()) {
       return State.ENDED;
     }
     State state = State.ACTIVE;

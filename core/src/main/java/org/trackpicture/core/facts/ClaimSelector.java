@@ -70,12 +70,12 @@ final class ClaimSelector {
           && (includesDropped
               || claim.statedAtMillis() > facts.getDroppedAtMillis(source.scope()))) {
         candidates.add(new Candidate(source, claim));
-        lastActiveMillis = Math.max(lastActiveMillis, source.getLastActiveMillis());
+        lastActiveMillis = Math.max(lastActiveMillis, source.getSupportMillis());
       }
     }
     if (candidates.size() > 1) {
       long minActiveMillis = lastActiveMillis - supportTimeoutMillis;
-      candidates.removeIf(candidate -> candidate.source().getLastActiveMillis() < minActiveMillis);
+      candidates.removeIf(candidate -> candidate.source().getSupportMillis() < minActiveMillis);
       candidates.sort(SENIORITY);
     }
     return candidates;

@@ -139,6 +139,9 @@ final class PositionRules {
     }
     if (!isExact
         && intervalMillis < getGoodPositionMillis(attributes)
+        // A cluster must have its own positions to export.
+        && !(Scope.isFederateSource(attributes.source())
+            && !Scope.isFederateSource(report.source()))
         && (Kinematics.isCoarseCopy(precision, held, report)
             || !isReportingSource(held, report, isReachable))) {
       return Verdict.KEEPS;
@@ -168,7 +171,10 @@ final class PositionRules {
   private boolean isReportingSource(TrackState held, Request.Report report, boolean isReachable) {
     return report.source().equals(held.attributes().source())
         || !isReachable
-        || reportingSources.canTakeOver(held, report);
+        || (reportingSources.canTakeOver(held, report)
+            && (!Scope.isFederateSource(report.source())
+                || Scope.isFederateSource(held.attributes().source())
+                || reportingSources.hasCeased(held, report)));
   }
 
   private boolean hasFix(TrackState held) {

@@ -122,6 +122,16 @@ final class ReportingSources {
             candidate.previousWaypoint != null || reporting == null ? candidate : reporting);
   }
 
+  /** Returns whether the reporting source has missed two reports at the time of {@code report}. */
+  boolean hasCeased(TrackState held, Request.Report report) {
+    SourceHistory reporting =
+        Objects.requireNonNull(historiesByTrack.get(held.id())).get(held.attributes().source());
+    return reporting != null
+        && reporting.intervalMillis != 0
+        && precision.toMillis(report.observation().time() - held.observation().time())
+            > (OVERDUE_INTERVAL_COUNT + 1) * reporting.intervalMillis;
+  }
+
   /**
    * Without a stated velocity, the course is that of one source's own positions. While they show
    * none, any step that only a bias explains can be backwards. An object at rest loses nothing by

@@ -82,7 +82,10 @@ public final class RequestFacts {
         .withSources(
             List.of(
                 new SourceFacts(
-                    Scope.OWN, report.source(), isAlert ? 0 : timeMillis, List.copyOf(claims))));
+                    Scope.ofSource(report.source()),
+                    report.source(),
+                    isAlert ? 0 : timeMillis,
+                    List.copyOf(claims))));
   }
 
   static Position createPosition(Request.Report report, long enteredAtMillis) {

@@ -42,6 +42,11 @@ public record SourceFacts(Scope scope, String source, long lastReportAtMillis, L
     return timeMillis;
   }
 
+  /** A gateway restates a federate's claims, however old they are, so only its reports count. */
+  long getSupportMillis() {
+    return scope.isFederated() ? lastReportAtMillis : getLastActiveMillis();
+  }
+
   /** Returns the sum of {@link Field#getBit} over the claims stated at {@code timeMillis}. */
   int getFieldMask(long timeMillis) {
     int mask = 0;

@@ -95,7 +95,7 @@ public record StoredFacts(TrackFacts facts, long observationTime) {
    */
   boolean impliesReport(Request.Report report, ClusterSettings settings) {
     SourceFacts reporter = facts.findSource(report.source());
-    long droppedAtMillis = facts.getDroppedAtMillis(Scope.OWN);
+    long droppedAtMillis = reporter == null ? 0 : facts.getDroppedAtMillis(reporter.scope());
     if (reporter == null
         || hasDeferredDrop()
         || reporter.lastReportAtMillis() <= droppedAtMillis

@@ -69,11 +69,11 @@ public record TrackFacts(
     return List.copyOf(joined);
   }
 
-  /** Returns the facts of {@code source} about this id in this cluster. */
+  /** Returns the facts of {@code source} about this id. */
   public @Nullable SourceFacts findSource(String source) {
     for (int index = 0; index < sources.size(); index++) {
       SourceFacts facts = sources.get(index);
-      if (facts.source().equals(source) && facts.scope().equals(Scope.OWN)) {
+      if (facts.source().equals(source) && facts.scope().trackId().isEmpty()) {
         return facts;
       }
     }
@@ -114,15 +114,18 @@ public record TrackFacts(
     long timeMillis = 0;
     for (int index = 0; index < drops.size(); index++) {
       Drop drop = drops.get(index);
-      timeMillis =
-          drop.coversScope(scope) && isInForce(drop)
-              ? Math.max(timeMillis, drop.droppedAtMillis())
-              : timeMillis;
+      if (drop.coversScope(scope)
+          && isInForce(drop)
+          && (drop.isByOperator()
+              || !scope.isFederated()
+              || FederatedFacts.isRetracted(this, scope))) {
+        timeMillis = Math.max(timeMillis, drop.droppedAtMillis());
+      }
     }
     return timeMillis;
   }
 
-  boolean isInForce(Drop drop) {
+  public boolean isInForce(Drop drop) {
     return !drop.isDeferred() || getLastReportMillis() > drop.droppedAtMillis();
   }
 

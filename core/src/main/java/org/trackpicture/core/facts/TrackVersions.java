@@ -58,7 +58,11 @@ public final class TrackVersions {
             && (position.enteredAtMillis() == 0
                 || position.enteredAtMillis() == before.lineage().enteredAtMillis())
             && (view.isLive() || facts.getDroppedAtMillis(Scope.OWN) == before.getDroppedAtMillis())
-            && (!isMoved || isDerivable(contents, facts, settings));
+            && (!isMoved || isDerivable(contents, facts, settings))
+            // A gateway exports the carried facts, and a federate's can hide a change of the own.
+            && (!FederatedFacts.hasFederate(facts)
+                || FederatedFacts.haveEqualStatements(
+                    before.facts().facts(), selectCarriedFacts(facts, view, settings).facts()));
     return keepsFacts
         ? contents
         : contents.withAttributes(attributes.withFacts(selectCarriedFacts(facts, view, settings)));

@@ -74,11 +74,13 @@ public record TrackView(
     for (Amendments amendments : facts.amendments()) {
       if (amendments.scope().cluster().isEmpty()) {
         local = local.mergeAmendments(amendments.decisions());
-      } else {
+      } else if (!FederatedFacts.isRetracted(facts, amendments.scope())) {
         federated = federated.mergeAmendments(amendments.decisions());
       }
     }
-    return federated.equals(Decisions.NONE) ? local : local.inheritFrom(federated);
+    return federated.equals(Decisions.NONE)
+        ? local
+        : local.removeOwnersClearing().inheritFrom(local.mergeAmendments(federated));
   }
 
   private static Origin findDropOrigin(TrackFacts facts) {

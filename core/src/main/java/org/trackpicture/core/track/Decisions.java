@@ -41,6 +41,14 @@ public record Decisions(
         label == null && labelOrigin.equals(Origin.NONE));
   }
 
+  /** Returns the values that an operator has set or cleared, unlike {@link #createCleared}. */
+  public Decisions removeOwnersClearing() {
+    return replaceValues(
+        NONE,
+        affiliation == null && affiliationOrigin.operator().isEmpty(),
+        label == null && labelOrigin.operator().isEmpty());
+  }
+
   /** Takes each amended value from {@code other} if it was decided later. It is commutative. */
   public Decisions mergeAmendments(Decisions other) {
     return replaceValues(

@@ -1,0 +1,87 @@
+package org.trackpicture.core.facts;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Separates the facts of this cluster from those of its federates. A federate is one source, with
+ * its own {@link Scope}. A {@link Drop} of that scope that is not {@code isByOperator} is a
+ * <em>retraction</em>: it suspends all facts of the scope until that source states a later one.
+ */
+public final class FederatedFacts {
+  private FederatedFacts() {}
+
+  public static boolean hasFederate(TrackFacts facts) {
+    for (int index = 0; index < facts.sources().size(); index++) {
+      if (facts.sources().get(index).scope().isFederated()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public static boolean isRetracted(TrackFacts facts, Scope scope) {
+    return scope.isFederated()
+        && facts.drops().stream()
+            .filter(drop -> drop.scope().equals(scope) && !drop.isByOperator())
+            .anyMatch(drop -> getLastActiveMillis(facts, scope) <= drop.droppedAtMillis());
+  }
+
+  /** Returns the time of the latest report or claim of {@code scope}, or 0. */
+  public static long getLastActiveMillis(TrackFacts facts, Scope scope) {
+    return facts.sources().stream()
+        .filter(source -> source.scope().equals(scope))
+        .mapToLong(SourceFacts::getLastActiveMillis)
+        .reduce(0, Math::max);
+  }
+
+  /** Returns the names of the federates that support the track. */
+  public static List<String> getFederateNames(TrackFacts facts) {
+    return !hasFederate(facts)
+        ? List.of()
+        : facts.sources().stream()
+            .map(SourceFacts::scope)
+            .filter(scope -> scope.isFederated() && !isRetracted(facts, scope))
+            .map(Scope::cluster)
+            .distinct()
+            .toList();
+  }
+
+  /** Returns the facts that were stated in this cluster, without a position. */
+  public static TrackFacts selectOwnFacts(TrackFacts facts) {
+    return new TrackFacts(
+        null,
+        facts.sources().stream().filter(source -> !source.scope().isFederated()).toList(),
+        facts.amendments().stream().filter(amended -> !amended.scope().isFederated()).toList(),
+        facts.drops().stream().filter(drop -> !drop.scope().isFederated()).toList(),
+        facts.events().stream().filter(event -> !event.key().scope().isFederated()).toList());
+  }
+
+  /** Returns whether the two differ at most in the times at which sources have repeated a value. */
+  static boolean haveEqualStatements(TrackFacts first, TrackFacts second) {
+    return removeTimes(first).equals(removeTimes(second));
+  }
+
+  /** Replaces each time of a source by 1 if it follows the drops, and otherwise by 0. */
+  private static TrackFacts removeTimes(TrackFacts facts) {
+    List<SourceFacts> sources = new ArrayList<>();
+    for (SourceFacts source : facts.sources()) {
+      long droppedAtMillis = facts.getDroppedAtMillis(source.scope());
+      List<Claim> claims = new ArrayList<>(source.claims());
+      claims.replaceAll(
+          claim ->
+              new Claim(
+                  claim.field(),
+                  claim.value(),
+                  claim.statedAtMillis() > droppedAtMillis ? 1 : 0,
+                  0));
+      sources.add(
+          new SourceFacts(
+              source.scope(),
+              source.source(),
+              source.lastReportAtMillis() > droppedAtMillis ? 1 : 0,
+              claims));
+    }
+    return facts.withSources(sources);
+  }
+}

@@ -1,0 +1,92 @@
+package org.trackpicture.core.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.facts.Amendments;
+import org.trackpicture.core.facts.Drop;
+import org.trackpicture.core.facts.FederatedFacts;
+import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.facts.TrackView;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Request;
+
+/** The owner's rules for the source that stands for a federate. */
+class FederateSourceTest extends SequencedTrack {
+  private static final String FEDERATE = "federate:north";
+  private static final Scope SCOPE = Scope.ofSource(FEDERATE);
+  private static final Description HOSTILE =
+      new Description(Domain.SEA, Affiliation.HOSTILE, "N1", null);
+
+  @Test
+  void importedMoveCarriesNoNewFacts() {
+    submitRequest(createImport(1));
+    Attributes first = getAttributes();
+    submitRequest(createImport(2));
+    assertThat(getState().version()).isEqualTo(2);
+    assertThat(getAttributes()).isSameAs(first);
+    assertThat(FederatedFacts.getFederateNames(first.facts().facts())).containsExactly("north");
+  }
+
+  @Test
+  void retractionSuspendsValuesAndAmendmentsUntilALaterClaim() {
+    submitRequest(createImport(1));
+    Decisions renamed = Decisions.fromAmendment(createAmendment(2, "RENAMED"));
+    submitFacts(TrackFacts.NONE.withAmendments(List.of(new Amendments(SCOPE, renamed))));
+    assertThat(getAttributes().getShownLabel()).isEqualTo("RENAMED");
+    submitFacts(createRetraction(3));
+    assertThat(getState().dropped()).isTrue();
+    submitRequest(createReport(4));
+    assertThat(getAttributes().getShownLabel()).isEmpty();
+    assertThat(getAttributes().affiliation()).isEqualTo(Affiliation.UNKNOWN);
+    submitRequest(createImport(5));
+    assertThat(getAttributes().getShownLabel()).isEqualTo("RENAMED");
+    assertThat(getAttributes().affiliation()).isEqualTo(Affiliation.HOSTILE);
+  }
+
+  @Test
+  void localSourceTakesOverAtOnceAndYieldsAfterTwoMissedReports() {
+    submitRequest(createImport(1));
+    submitRequest(createImport(2));
+    for (int second = 3; second < 8; second++) {
+      submitRequest(createReport(second));
+      submitRequest(createImport(second + 0.5));
+      assertThat(getAttributes().source()).isEqualTo(SENSOR);
+    }
+    submitRequest(createImport(9));
+    assertThat(getAttributes().source()).isEqualTo(SENSOR);
+    submitRequest(createImport(10));
+    assertThat(getAttributes().source()).isEqualTo(FEDERATE);
+  }
+
+  @Test
+  void versionShowsALocalRetractionThatAFederatesClaimHides() {
+    submitRequest(createImport(1));
+    submitRequest(createReport(2, Affiliation.HOSTILE, null));
+    submitRequest(createReport(3, Affiliation.UNKNOWN, null));
+    assertThat(getAttributes().affiliation()).isEqualTo(Affiliation.HOSTILE);
+    TrackFacts own = FederatedFacts.selectOwnFacts(TrackFacts.deriveFacts(getState(), SETTINGS));
+    assertThat(TrackView.computeView(own, SETTINGS).values().affiliation()).isNull();
+  }
+
+  private Request.Report createImport(double seconds) {
+    return createReport(seconds, FEDERATE, HOSTILE, Quality.NONE);
+  }
+
+  private static TrackFacts createRetraction(double seconds) {
+    return TrackFacts.NONE.withDrops(
+        List.of(new Drop(SCOPE, false, toMillis(seconds), Origin.NONE)));
+  }
+
+  private void submitFacts(TrackFacts facts) {
+    submitRequest(new Request.Facts(ID, facts));
+  }
+}
