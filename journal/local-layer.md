@@ -42,6 +42,12 @@ With 6,000 reports/s at a group of three, half of which its own pair still saved
 satellite post and 2.7 s at the radio. The post's live heap grew by 12 MB for 2,970 contacts and three TAK clients. A satellite post and a radio that
 were cut off for 10 minutes at 300 reports/s showed them within 0.24 s and 0.6 s, and had no contact left 4 s after the heal. Each is one run.
 
+An independent test cut off 20 of 24 real posts for 10 minutes, eight alone and the rest in groups of four, with 86,475 reports. No refused
+report was applied, the outboxes survived kills, and all posts converged in 16.5 s. A post alone showed its reports within 119 ms. In a group, 5% took
+2.0 to 2.4 s, because an owner without a standby answers after 1.1 to 1.8 s, and a report in flight at the cut took 4.5 s. A contact
+now begins when its post is cut off from a member of the shard, and not with the result. Doing so at every submission was rejected: a site that still saves would
+show each report as unsaved first, and share it twice.
+
 ## The outbox
 
 The outbox is one file of checksummed JSON lines, which is replaced at each change. A file per entry would need two syncs for each entry of

@@ -354,6 +354,10 @@ public final class LocalContacts {
   }
 
   private long getCurrentSinceMillis(String trackId) {
-    return currentSinceMillisByShard[settings.shardMap().getShard(trackId)];
+    return currentSinceMillisByShard[getShard(trackId)];
+  }
+
+  int getShard(String trackId) {
+    return settings.shardMap().getShard(trackId);
   }
 }

@@ -5,16 +5,23 @@ import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContact;
+import org.trackpicture.server.fanout.LocalContactRecorder;
+import org.trackpicture.server.fanout.LocalContacts;
 
 /** Each test starts at a cut-off post that has saved the track "a" at longitude 1, 9 s ago. */
 class LocalLayerApiTest extends ApiFixture {
@@ -41,6 +48,32 @@ class LocalLayerApiTest extends ApiFixture {
     assertThat(sendGet("/v1/local-contacts").getJson().get("contacts")).isEmpty();
     assertThat(sendGet("/v1/status").text())
         .contains("\"local_contact_count\":0,\"local_known_count\":1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CUT_OFF", "CONNECTED"})
+  void reportIsAContactBeforeItsResultOnceThePostIsCutOff(PostStatus.State stateAtSubmission)
+      throws Exception {
+    post.state = stateAtSubmission;
+    post.unreachableShard = FakePost.SETTINGS.shardMap().getShard("a");
+    post.resultGate = new CompletableFuture<>();
+    Request report =
+        new Request.Report(
+            "a",
+            FakePost.SETTINGS
+                .precision()
+                .roundObservation(post.nowMillis, 54.3, 1.01, Double.NaN, Double.NaN, Double.NaN),
+            "radar",
+            Description.NONE,
+            Quality.NONE);
+    LocalContacts contacts = post.fanOut.getLocalContacts();
+
+    CompletableFuture<?> answer =
+        new LocalContactRecorder(post, contacts).submitRequests("radar", List.of(report));
+    post.state = PostStatus.State.CUT_OFF;
+
+    FakePost.waitUntil(() -> contacts.findContact("a") != null);
+    assertThat(answer).isNotDone();
   }
 
   @Test
