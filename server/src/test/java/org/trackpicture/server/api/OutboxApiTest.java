@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.post.PostStatus;
@@ -202,9 +205,9 @@ class OutboxApiTest extends ApiFixture {
   @Test
   void fullOutboxRefusesANewIdAndKeepsItsEntries() throws Exception {
     post.state = PostStatus.State.RECOVERING;
-    for (int index = 0; index < Outbox.CAPACITY; index++) {
-      sendRequest("PUT", PATH + index, BODY);
-    }
+    sendRequest("PUT", PATH + 0, BODY);
+    copyStoredEntry(Outbox.CAPACITY - 1);
+    assertThat(sendRequest("PUT", PATH + "-last", BODY).status()).isEqualTo(200);
     assertThat(addEntry(BODY, 0).status()).isEqualTo(507);
     assertThat(sendRequest("PUT", PATH + 0, BODY).status()).isEqualTo(200);
     assertThat(outbox.getEntries()).hasSize(Outbox.CAPACITY);
@@ -227,6 +230,24 @@ class OutboxApiTest extends ApiFixture {
     restartServer();
     assertThat(sendGet("/v1/outbox").getJson().findValuesAsText("lat")).containsExactly("54");
     assertThat(directory.resolve("outbox.corrupt")).content().contains("voice2");
+  }
+
+  /**
+   * Restarts with {@code entryCount} copies of the only entry. Adding each would take a minute on a
+   * busy machine.
+   */
+  private void copyStoredEntry(int entryCount) throws Exception {
+    Path file = directory.resolve(Outbox.FILE_NAME);
+    String json = Files.readString(file).strip().split(" ", 2)[1];
+    List<String> lines = new ArrayList<>();
+    for (int index = 0; index < entryCount; index++) {
+      String copy = json.replace("voice0", "voice" + index);
+      CRC32C checksum = new CRC32C();
+      checksum.update(copy.getBytes(StandardCharsets.UTF_8));
+      lines.add(Long.toHexString(checksum.getValue()) + " " + copy);
+    }
+    Files.write(file, lines);
+    restartServer();
   }
 
   private Response addEntry(String body, long offsetMillis) throws Exception {
