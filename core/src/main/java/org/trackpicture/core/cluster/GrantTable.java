@@ -32,6 +32,24 @@ public final class GrantTable {
     return -1;
   }
 
+  /**
+   * Returns the posts that share only such groups with {@code owner} in which they are the second
+   * standby and {@code relayId} is the first.
+   */
+  BitSet findStandbyIdsBehindRelay(Incarnation owner, int relayId) {
+    BitSet standbyIds = new BitSet();
+    BitSet otherIds = new BitSet();
+    for (Grant grant : grants) {
+      if (grant != null && (grant.owner().equals(owner) || grant.standbys().contains(owner))) {
+        boolean isRelayed = grant.owner().equals(owner) && grant.standby().postId() == relayId;
+        grant.getMemberIds().forEach((isRelayed ? standbyIds : otherIds)::set);
+      }
+    }
+    standbyIds.andNot(otherIds);
+    standbyIds.clear(relayId);
+    return standbyIds;
+  }
+
   /** Returns the cluster time at which this post learned the grant of {@code shard}. */
   public long getLearnedAtMillis(int shard) {
     return learnedAtMillis[shard];

@@ -1,5 +1,6 @@
 package org.trackpicture.core.cluster;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.Clock;
@@ -47,8 +48,15 @@ public final class Membership implements ClusterView {
   /** Publishes {@code own} and recomputes the view. */
   public void refreshMembers(Announcement own) {
     announcements.publishAnnouncement(own, peerId -> isReachable(peerId) || links.isHeard(peerId));
-    reachability.refreshReachability(
-        own.relayId(), grants.findSecondStandbyId(localPost.getIncarnation()));
+    Incarnation local = localPost.getIncarnation();
+    reachability.refreshReachability(own.relayId(), grants.findSecondStandbyId(local));
+    // The relay monitors these standbys too. Their heartbeats would take 4% of a radio's downlink.
+    reachability.setLazyPeers(
+        reachability.isRelayHeard(own.relayId())
+                && links.getPathQuality(own.relayId()) == PathQuality.GOOD
+                && isEligible(own.relayId())
+            ? grants.findStandbyIdsBehindRelay(local, own.relayId())
+            : new BitSet());
     announcements.sendGossip(
         peerId -> reachability.getForwardedPostIds(peerId, own.measurements().impaired()));
     clusterClock.refreshOffset(isRadio(getLocalPostId()), hasQuorumContact());

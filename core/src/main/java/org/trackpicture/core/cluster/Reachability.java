@@ -124,6 +124,15 @@ public final class Reachability {
         expandNeighbours(peerId -> true, Beacon::oneHop), hubSelector.isRelayHeard(relayId));
   }
 
+  boolean isRelayHeard(int relayId) {
+    return hubSelector.isRelayHeard(relayId);
+  }
+
+  /** See {@link Links#setLazy}. */
+  void setLazyPeers(BitSet peerIds) {
+    localPost.getPeerIds().forEach(peerId -> links.setLazy(peerId, peerIds.get(peerId)));
+  }
+
   /** Returns whether another radio shows that the fast posts are not all lost. */
   boolean hearsRelayedRadio() {
     return heardNeighbours.stream()

@@ -101,6 +101,7 @@ final class DatagramComposer {
       encoder.addSegment(
           segment, nowMillis, isLossObsolete ? 0 : peer.path.getOutboundLoss(), LONG_PATH_TIMING);
     } else if (peer.isPathSlow()
+        && !peer.detector.isLocalLazy()
         && context.lossRecovery() == LossRecovery.AUTOMATIC
         && segment.payload().length <= MAX_SMALL_SEGMENT_BYTES) {
       encoder.addSegment(

@@ -52,6 +52,10 @@ final class FailureDetector {
   private @Nullable Interest localInterest;
   private @Nullable Interest remoteInterest;
   private boolean isPathSlow;
+
+  // Whether this post has asked the peer for lazy sending, and the reverse.
+  private boolean isPeerLazy;
+  private boolean isLocalLazy;
   private long fastUntilMillis = NEVER;
   private long slowMillis = Long.MAX_VALUE;
   private boolean isSilent;
@@ -90,6 +94,28 @@ final class FailureDetector {
     return localInterest != previous;
   }
 
+  /** See {@link Links#setLazy}. Its end counts as a new interest. */
+  void setLazy(boolean isLazy, long nowMillis) {
+    isPeerLazy = isLazy;
+    if (!isLazy) {
+      expectationStartMillis = nowMillis;
+      Arrays.setAll(
+          interestStartMillis,
+          index ->
+              interestStartMillis[index] == NEVER || INTERESTS[index] == Interest.MEMBERSHIP
+                  ? interestStartMillis[index]
+                  : nowMillis);
+    }
+  }
+
+  boolean isPeerLazy() {
+    return isPeerLazy;
+  }
+
+  boolean isLocalLazy() {
+    return isLocalLazy;
+  }
+
   @Nullable Interest getLocalInterest() {
     return localInterest;
   }
@@ -107,8 +133,15 @@ final class FailureDetector {
     return slowMillis < REDUCED_HEARTBEAT_MILLIS ? REDUCED_HEARTBEAT_FACTOR : 1;
   }
 
-  int getHeartbeatIntervalMillis(@Nullable Interest interest) {
-    return getIntervalFactor() * getUsualIntervalMillis(interest);
+  /** Returns the interval of this post's heartbeats. */
+  int getHeartbeatIntervalMillis(Interest interest) {
+    return getIntervalFactor()
+        * getUsualIntervalMillis(isLocalLazy ? Interest.MEMBERSHIP : interest);
+  }
+
+  private int getExpectedIntervalMillis(Interest interest) {
+    return getIntervalFactor()
+        * getUsualIntervalMillis(isPeerLazy ? Interest.MEMBERSHIP : interest);
   }
 
   private int getUsualIntervalMillis(@Nullable Interest interest) {
@@ -140,7 +173,7 @@ final class FailureDetector {
         && gapMillis < 2 * getTimeoutMillis(interest)
         && lastHeardMillis > expectationStartMillis + path.getRoundTripMillis()) {
       peakLatenessMillis =
-          Math.max(peakLatenessMillis, (double) (gapMillis - getHeartbeatIntervalMillis(interest)));
+          Math.max(peakLatenessMillis, (double) (gapMillis - getExpectedIntervalMillis(interest)));
     }
     double logLoss = StrictMath.log(Math.min(0.9, Math.max(0.001, path.getInboundLoss())));
     double requiredCount = 1 + LOG_FALSE_SUSPICION_PROBABILITY / logLoss;
@@ -157,6 +190,7 @@ final class FailureDetector {
   /** Records the flags of the peer's newest datagram. */
   void recordFlags(PeerFlags flags, long nowMillis) {
     remoteInterest = flags.interest();
+    isLocalLazy = flags.requestsLazySending();
     if (flags.hearsPeer()) {
       unheardStartMillis = NEVER;
     } else if (unheardStartMillis == NEVER) {
@@ -222,7 +256,7 @@ final class FailureDetector {
     long firstAnswerMillis = expectationStartMillis + path.getRoundTripMillis();
     return interest != null
         && nowMillis - Math.max(lastHeardMillis, firstAnswerMillis)
-            > overdueHeartbeatCount * getHeartbeatIntervalMillis(interest) + OVERDUE_MARGIN_MILLIS;
+            > overdueHeartbeatCount * getExpectedIntervalMillis(interest) + OVERDUE_MARGIN_MILLIS;
   }
 
   /** Returns whether the peer's newest datagram says that it does not hear this post. */
@@ -231,7 +265,7 @@ final class FailureDetector {
   }
 
   long getTimeoutMillis(@Nullable Interest interest) {
-    int intervalMillis = getUsualIntervalMillis(interest);
+    int intervalMillis = getUsualIntervalMillis(isPeerLazy ? Interest.MEMBERSHIP : interest);
     if (slowMillis < EXTENDED_TIMEOUT_MILLIS || localHealth.isDownlinkOverflowing()) {
       return (long) MAX_HEARTBEAT_COUNT * intervalMillis;
     }

@@ -1,11 +1,14 @@
 package org.trackpicture.core.link;
 
+import org.trackpicture.core.host.TimeBase;
+
 /** Decides when a session's acknowledgement and status are sent. */
 final class FeedbackSchedule {
   private static final long NOT_DUE = Long.MAX_VALUE;
   private static final int MAX_UNACKNOWLEDGED_SEGMENTS = 32;
   private static final int MAX_DELAY_MILLIS = 160;
   private static final int SLOW_DELAY_MILLIS = 200;
+  private static final int LAZY_DELAY_MILLIS = 2 * TimeBase.HEARTBEAT_MILLIS;
   private static final int GAP_INTERVAL_MILLIS = 30;
   private static final int STATUS_INTERVAL_MILLIS = 2000;
   private static final int STATUS_REPEAT_COUNT = 3;
@@ -25,13 +28,19 @@ final class FeedbackSchedule {
   }
 
   /** Returns how long an acknowledgement waits for a datagram to share. */
-  static long getMaxDelayMillis(boolean isPathSlow, long roundTripMillis) {
-    return isPathSlow ? SLOW_DELAY_MILLIS : Math.min(MAX_DELAY_MILLIS, 5 + roundTripMillis / 4);
+  long getMaxDelayMillis(boolean isLazy) {
+    return isLazy ? LAZY_DELAY_MILLIS : getUsualDelayMillis(peer.isPathSlow());
+  }
+
+  private long getUsualDelayMillis(boolean isSlow) {
+    return isSlow
+        ? SLOW_DELAY_MILLIS
+        : Math.min(MAX_DELAY_MILLIS, 5 + peer.path.getRoundTripMillis() / 4);
   }
 
   /** Records a segment. A new gap is reported at once, and again with the following segments. */
   void recordSegment(boolean hadGap, boolean hasGap, long nowMillis) {
-    long delayMillis = getMaxDelayMillis(peer.isPathSlow(), peer.path.getRoundTripMillis());
+    long delayMillis = getMaxDelayMillis(peer.detector.isLocalLazy() && !hasGap);
     if (++segmentCount >= MAX_UNACKNOWLEDGED_SEGMENTS) {
       delayMillis = 0;
     } else if (hasGap && !peer.isSlow() && (!hadGap || !peer.getAccessLink().isUplinkBusy())) {
@@ -56,7 +65,7 @@ final class FeedbackSchedule {
 
   /** Returns whether an acknowledgement is worth its bytes in a datagram that is sent anyway. */
   boolean isAcknowledgementUseful(long nowMillis) {
-    long maxDelayMillis = getMaxDelayMillis(peer.isSlow(), peer.path.getRoundTripMillis());
+    long maxDelayMillis = getUsualDelayMillis(peer.isSlow());
     return isAcknowledgementDue(nowMillis)
         || nowMillis - lastAcknowledgementMillis >= maxDelayMillis / 2;
   }

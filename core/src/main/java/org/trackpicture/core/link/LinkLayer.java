@@ -334,6 +334,16 @@ public final class LinkLayer implements Links {
   }
 
   @Override
+  public void setLazy(int peerId, boolean isLazy) {
+    PeerLink link = findLink(peerId);
+    if (link != null && link.peer.detector.isPeerLazy() != isLazy) {
+      readClock();
+      link.peer.detector.setLazy(isLazy, activeMillis);
+      link.getSession().feedback.requestAcknowledgement(nowMillis);
+    }
+  }
+
+  @Override
   public boolean isHeard(int peerId) {
     readClock();
     PeerLink link = findLink(peerId);

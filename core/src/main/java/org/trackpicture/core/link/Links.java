@@ -60,6 +60,13 @@ public interface Links {
 
   void setInterest(int peerId, Interest interest, boolean isMonitored);
 
+  /**
+   * Asks {@code peerId} to send heartbeats, acknowledgements and partial segments of its log
+   * channel only at the interval of {@link Interest#MEMBERSHIP}. This post's timeouts follow that
+   * interval, and those of the peer do not change.
+   */
+  default void setLazy(int peerId, boolean isLazy) {}
+
   /** Returns whether {@code peerId} was heard within its adaptive timeout. */
   boolean isHeard(int peerId);
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param backlogPriority the highest channel that recently had a backlog, or the lowest channel
  * @param hasReceiveQueue whether datagrams of most peers wait on the sender's downlink or host
  * @param withdrawsConfirmation see {@link Links#withdrawConfirmation}
+ * @param requestsLazySending see {@link Links#setLazy}
  */
 record PeerFlags(
     Links.@Nullable Interest interest,
@@ -18,17 +19,20 @@ record PeerFlags(
     boolean hearsPeerDirectly,
     Channel backlogPriority,
     boolean hasReceiveQueue,
-    boolean withdrawsConfirmation) {
+    boolean withdrawsConfirmation,
+    boolean requestsLazySending) {
   private static final Links.Interest[] INTERESTS = Links.Interest.values();
   private static final Channel[] CHANNELS = Channel.values();
 
+  /** Returns 9 bits. */
   int encodeFlags() {
     return (interest == null ? 0 : interest.ordinal() + 1)
         | (hearsPeer ? 4 : 0)
         | (hearsPeerDirectly ? 8 : 0)
         | backlogPriority.ordinal() << 4
         | (hasReceiveQueue ? 64 : 0)
-        | (withdrawsConfirmation ? 128 : 0);
+        | (withdrawsConfirmation ? 128 : 0)
+        | (requestsLazySending ? 256 : 0);
   }
 
   static PeerFlags decodeFlags(int bits) {
@@ -38,6 +42,7 @@ record PeerFlags(
         (bits & 8) != 0,
         CHANNELS[(bits >>> 4) & 3],
         (bits & 64) != 0,
-        (bits & 128) != 0);
+        (bits & 128) != 0,
+        (bits & 256) != 0);
   }
 }

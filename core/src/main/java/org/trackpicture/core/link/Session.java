@@ -104,7 +104,7 @@ final class Session {
         roundTripMillis
             + 4 * peer.path.getDeviationMillis()
             + 20
-            + FeedbackSchedule.getMaxDelayMillis(peer.isPathSlow(), roundTripMillis);
+            + feedback.getMaxDelayMillis(peer.detector.isPeerLazy());
     if (nowMillis - lastTimeoutMillis >= timeoutMillis / 3
         && outbound.markLost(nowMillis - timeoutMillis, Long.MAX_VALUE, 1) > 0) {
       lastTimeoutMillis = nowMillis;
@@ -223,7 +223,12 @@ final class Session {
   }
 
   private boolean isSegmentDue(long nowMillis) {
-    return nowMillis - lastSegmentMillis >= getPackingIntervalMillis()
+    boolean isLazy =
+        peer.detector.isLocalLazy()
+            && outbound.getQueuedBytes() == outbound.getQueuedBytes(Channel.LOG);
+    return nowMillis - lastSegmentMillis
+            >= (isLazy ? feedback.getMaxDelayMillis(true) : getPackingIntervalMillis())
+        || (isLazy && feedback.isAcknowledgementDue(nowMillis))
         || outbound.getQueuedBytes()
             >= Segment.MAX_PAYLOAD_BYTES - (peer.isSlow() ? MAX_SLOW_UNUSED_BYTES : 8)
         || isHeartbeatDue(nowMillis);
@@ -310,7 +315,8 @@ final class Session {
         isSilent ? peer.route.hearsProbes(nowMillis) : peer.route.hearsDirectly(nowMillis),
         updateBacklogPriority(nowMillis),
         peer.getAccessLink().hasReceiveQueue(nowMillis),
-        nowMillis <= peer.withdrawalEndMillis);
+        nowMillis <= peer.withdrawalEndMillis,
+        peer.detector.isPeerLazy());
   }
 
   private Channel updateBacklogPriority(long nowMillis) {

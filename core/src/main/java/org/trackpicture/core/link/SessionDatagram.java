@@ -26,6 +26,9 @@ record SessionDatagram(
   /** The longest header with a tag in place of the ids. */
   static final int MAX_TAGGED_HEADER_BYTES = MAX_HEADER_BYTES - 12;
 
+  /** The first byte has a bit for each section, and then the highest bit of the flags. */
+  private static final int SECTION_COUNT = 4;
+
   record Sections(
       @Nullable Acknowledgement acknowledgement,
       @Nullable PeerStatus status,
@@ -38,12 +41,13 @@ record SessionDatagram(
         (sections.acknowledgement != null ? 1 : 0)
             | (sections.status != null ? 2 : 0)
             | (sections.segment != null ? 4 : 0)
-            | (sections.repair != null ? 8 : 0);
+            | (sections.repair != null ? 8 : 0)
+            | (flags.encodeFlags() >>> Byte.SIZE) << SECTION_COUNT;
     DatagramKind kind = ids == null ? DatagramKind.TAGGED : DatagramKind.IDENTIFIED;
     ByteWriter writer = new ByteWriter();
     writer
         .writeByte(kind.ordinal() | presenceBits << DatagramKind.BIT_COUNT)
-        .writeByte(flags.encodeFlags());
+        .writeByte(flags.encodeFlags() & 0xFF);
     if (ids == null) {
       FixedWidth.writeValue(writer, tag, Integer.BYTES);
     } else {
@@ -68,7 +72,8 @@ record SessionDatagram(
 
   static SessionDatagram readFrom(int firstByte, ByteReader reader) {
     int presenceBits = firstByte >>> DatagramKind.BIT_COUNT;
-    PeerFlags flags = PeerFlags.decodeFlags(reader.readByte());
+    PeerFlags flags =
+        PeerFlags.decodeFlags((presenceBits >>> SECTION_COUNT) << Byte.SIZE | reader.readByte());
     SessionIds ids =
         DatagramKind.decodeKind(firstByte) == DatagramKind.IDENTIFIED
             ? SessionIds.readFrom(reader)
