@@ -5,8 +5,8 @@ import java.util.stream.IntStream;
 /**
  * The steps to which an {@link Accuracy} permits rounding, in the units of a {@link Precision}. A
  * step is the largest number with three significant bits (1 to 8, 10, 12, 14, 16, 20, ...) that is
- * at most one standard deviation, or else 1. Coordinates are truncated, so their limit is half of
- * that.
+ * at most one standard deviation, or else 1. Coordinates are truncated, so their limit is about half
+ * of that.
  *
  * @param bits the standard deviations, packed so that the codec can keep them in an array of
  *     primitives
@@ -53,7 +53,7 @@ public record RoundingSteps(long bits) {
   }
 
   public int getLatitudeStep() {
-    return toStep(getHorizontalField() >> (FRACTION_BITS + 1));
+    return toTruncationStep(getHorizontalField());
   }
 
   /** Returns the step that covers the same distance at {@code latitude} as that of the latitude. */
@@ -63,11 +63,11 @@ public record RoundingSteps(long bits) {
     }
     int band = Math.abs(latitude / (precision.positionUnitsPerDegree / BANDS_PER_DEGREE));
     long secant = SECANTS[Math.min(SECANTS.length - 1, band)];
-    return toStep((getHorizontalField() * secant) >> (2 * FRACTION_BITS + 1));
+    return toTruncationStep((getHorizontalField() * secant) >> FRACTION_BITS);
   }
 
   public int getAltitudeStep() {
-    return toStep(getField(2) >> (FIELD_FRACTION_BITS + 1));
+    return toTruncationStep(getField(2) << (FRACTION_BITS - FIELD_FRACTION_BITS));
   }
 
   public int getSpeedStep() {
@@ -108,6 +108,14 @@ public record RoundingSteps(long bits) {
 
   private int getField(int index) {
     return (int) (bits >> (index * FIELD_BITS)) & FIELD_MASK;
+  }
+
+  /**
+   * Truncation to a step of n units errs by at most n - 1. With a step up to half of {@code
+   * deviation} plus 3/4, it adds at most a twelfth to the variance, as rounding to the deviation does.
+   */
+  private int toTruncationStep(long deviation) {
+    return toStep((deviation + (3 << (FRACTION_BITS - 1))) >> (FRACTION_BITS + 1));
   }
 
   private int toStep(long units) {

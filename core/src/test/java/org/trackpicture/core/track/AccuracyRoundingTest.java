@@ -50,7 +50,6 @@ class AccuracyRoundingTest {
         .isTrue();
   }
 
-  /** Each deviation is twice its step, which is the worst case. */
   @Example
   void roundingAddsLessThanFivePercentToTheError() {
     SplittableRandom random = new SplittableRandom(1);
@@ -70,6 +69,23 @@ class AccuracyRoundingTest {
       }
       assertThat(Math.sqrt(shownSquareSum / sensorSquareSum)).as("step %d", step).isLessThan(1.045);
     }
+  }
+
+  @Example
+  void eachStepStartsAtTheLeastDeviationForWhichItAddsATwelfthOfTheVariance() {
+    for (int step = 2; step <= 8; step++) {
+      double deviation = 2 * step - 1.5;
+      double truncationMeanSquare = (step - 1) * (2 * step - 1) / 6.0;
+
+      assertThat(truncationMeanSquare / (deviation * deviation)).isBetween(0.079, 1 / 12.0);
+      assertThat(getLatitudeStep(deviation + 0.1)).isEqualTo(step);
+      assertThat(getLatitudeStep(deviation - 0.1)).isEqualTo(step - 1);
+    }
+  }
+
+  private static int getLatitudeStep(double deviationUnits) {
+    return RoundingSteps.fromAccuracy(createAccuracy(11.17 * deviationUnits), STANDARD)
+        .getLatitudeStep();
   }
 
   @Property(tries = 200, seed = "1")
