@@ -18,6 +18,7 @@ Only fast posts send them: between radios they lengthened a takeover to 5.05 s i
 **Still open.** A full link has no room for repairs, and drains the backlog of a relay's loss slowly. Lanes, and repairs that displace
 data, were built earlier and rejected (`experiments/radio-loss/`). `lag_ms` states the delay.
 
-**Test.** `busyRadioLosesDatagrams` and `relayOfABusyRadioIsLost` in `LagLimitTest` are expected failures.
+**Test.** `LagLimitTest.relayOfABusyRadioIsLost` is an expected failure. `busyRadioLosesDatagrams` passes since the second standby
+[sends lazily](radio-room.md).
 The late watched tracks of `resync-storm` were not reproduced:
 in `watchedTrackIsCurrentAfterAnOutageOfARadio`, which is much smaller, one takes 0.4 s.

@@ -5,8 +5,8 @@ import java.util.stream.IntStream;
 /**
  * The steps to which an {@link Accuracy} permits rounding, in the units of a {@link Precision}. A
  * step is the largest number with three significant bits (1 to 8, 10, 12, 14, 16, 20, ...) that is
- * at most one standard deviation, or else 1. Coordinates are truncated, so their limit is about half
- * of that.
+ * at most one standard deviation, or else 1. Coordinates are truncated, so their limit is about
+ * half of that.
  *
  * @param bits the standard deviations, packed so that the codec can keep them in an array of
  *     primitives
@@ -112,7 +112,8 @@ public record RoundingSteps(long bits) {
 
   /**
    * Truncation to a step of n units errs by at most n - 1. With a step up to half of {@code
-   * deviation} plus 3/4, it adds at most a twelfth to the variance, as rounding to the deviation does.
+   * deviation} plus 3/4, it adds at most a twelfth to the variance, as rounding to the deviation
+   * does.
    */
   private int toTruncationStep(long deviation) {
     return toStep((deviation + (3 << (FRACTION_BITS - 1))) >> (FRACTION_BITS + 1));

@@ -123,7 +123,6 @@ class LagLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "busy-radio-lags", message = "lag in ms")
   void busyRadioLosesDatagrams() {
     assertLagsWithinLimit(
         6,
