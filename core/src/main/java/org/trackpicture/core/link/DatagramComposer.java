@@ -42,7 +42,8 @@ final class DatagramComposer {
   private static final int MIN_LONG_ROUND_TRIP_MILLIS = 500;
 
   /** Takes up to an eighth of 256 kbit/s, and restores two segments within such a round trip. */
-  private static final RepairEncoder.Timing LONG_PATH_TIMING = new RepairEncoder.Timing(250, 300);
+  private static final RepairEncoder.Timing LONG_PATH_TIMING =
+      new RepairEncoder.Timing(250, 300, 900);
 
   /** Exceeds the interval of the frames of an idle stream. */
   private static final int PICTURE_TIMEOUT_MILLIS = 1_000;

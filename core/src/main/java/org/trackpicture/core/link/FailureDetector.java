@@ -139,7 +139,8 @@ final class FailureDetector {
         * getUsualIntervalMillis(isLocalLazy ? Interest.MEMBERSHIP : interest);
   }
 
-  private int getExpectedIntervalMillis(Interest interest) {
+  /** Returns the interval of the peer's heartbeats. */
+  int getExpectedIntervalMillis(@Nullable Interest interest) {
     return getIntervalFactor()
         * getUsualIntervalMillis(isPeerLazy ? Interest.MEMBERSHIP : interest);
   }

@@ -300,7 +300,7 @@ final class PathSelector {
 
   private long getMissedHeartbeatsMillis() {
     return (long) MISSED_HEARTBEAT_COUNT
-        * peer.detector.getHeartbeatIntervalMillis(peer.detector.getSharedInterest());
+        * peer.detector.getExpectedIntervalMillis(peer.detector.getSharedInterest());
   }
 
   private long getProbeIntervalMillis(Path path) {

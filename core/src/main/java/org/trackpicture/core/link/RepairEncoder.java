@@ -23,10 +23,18 @@ final class RepairEncoder {
    *
    * @param intervalMillis the time from the previous repair until one shares a datagram
    * @param maxDelayMillis the time from the segment until one gets its own datagram
+   * @param windowMillis the time for which repairs cover the segment
    */
-  record Timing(int intervalMillis, int maxDelayMillis) {
-    /** Each following datagram carries a repair, and no repair gets a datagram of its own. */
-    static final Timing SHARED = new Timing(1, Integer.MAX_VALUE);
+  record Timing(int intervalMillis, int maxDelayMillis, int windowMillis) {
+    /**
+     * Each following datagram carries a repair, and no repair gets a datagram of its own. Several
+     * losses in a row therefore need a longer window.
+     */
+    static final Timing SHARED = new Timing(1, Integer.MAX_VALUE, 3 * MAX_AGE_MILLIS);
+
+    Timing(int intervalMillis, int maxDelayMillis) {
+      this(intervalMillis, maxDelayMillis, MAX_AGE_MILLIS);
+    }
   }
 
   private record Entry(Segment segment, long sentMillis) {}
@@ -40,6 +48,7 @@ final class RepairEncoder {
   private long usefulMillis;
   private long lastRepairMillis;
   private boolean isSharedOnly;
+  private int windowMillis;
 
   /** Adds a segment that was just sent for the first time. */
   void addSegment(Segment segment, long nowMillis, double lossFraction, Timing timing) {
@@ -48,6 +57,7 @@ final class RepairEncoder {
     }
     window.addLast(new Entry(segment, nowMillis));
     isSharedOnly = timing.equals(Timing.SHARED);
+    windowMillis = timing.windowMillis;
     trimWindow(nowMillis);
     owedRepairCount += Math.min(1, 0.08 + 2.5 * lossFraction);
     boolean isBurst =
@@ -116,12 +126,10 @@ final class RepairEncoder {
     return repair;
   }
 
-  /** Shared repairs come one per datagram, so several losses in a row need a longer window. */
   private void trimWindow(long nowMillis) {
-    int maxAgeMillis = isSharedOnly ? 3 * MAX_AGE_MILLIS : MAX_AGE_MILLIS;
     while (!window.isEmpty()
         && (window.size() > Repair.MAX_SEGMENT_COUNT
-            || nowMillis - window.getFirst().sentMillis > maxAgeMillis)) {
+            || nowMillis - window.getFirst().sentMillis > windowMillis)) {
       window.removeFirst();
     }
   }
