@@ -26,13 +26,25 @@ public record LogBatch(
         index, versionFloor, states, ShardRecords.removeTables(records), collectedIds);
   }
 
-  /** Writes the disk form, which does not depend on the codec. */
+  /** Writes the disk form of a snapshot, which does not depend on the codec. */
   void writeTo(ByteWriter writer) {
     writeMetadata(writer.writeList(states, TrackState::writeTo));
   }
 
   static LogBatch readFrom(ByteReader reader) {
     return readMetadata(reader.readList(TrackState::readFrom), reader);
+  }
+
+  /** Writes the disk form of changes; see {@link StateChanges#writeStates}. */
+  void writeChanges(List<TrackState> replacedStates, ByteWriter writer) {
+    StateChanges.writeStates(states, replacedStates, writer);
+    writeMetadata(writer);
+  }
+
+  static LogBatch readChanges(ByteReader reader, ShardLog log) {
+    return readMetadata(
+        StateChanges.readStates(reader, (trackId, version, epoch) -> log.getTrack(trackId)),
+        reader);
   }
 
   /** Returns the wire form. */

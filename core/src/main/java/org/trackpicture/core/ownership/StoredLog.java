@@ -80,7 +80,8 @@ final class StoredLog {
   void storeBatch(LogBatch batch, List<TrackState> replacedStates, List<Integer> tags) {
     recentUpdates.addBatch(batch, replacedStates, tags, clock.getMonotonicMillis());
     recordLog.appendRecord(
-        RecordType.LOG_BATCH, writer -> batch.writeTo(writer.writeUnsigned(shard)));
+        RecordType.LOG_BATCH,
+        writer -> batch.writeChanges(replacedStates, writer.writeUnsigned(shard)));
     LogPosition previous = position;
     position = new LogPosition(previous.epoch(), batch.index());
     batchListener.onBatchStored(previous, batch, tags);
@@ -115,7 +116,7 @@ final class StoredLog {
         log = ShardLog.fromSnapshot(LogBatch.readFrom(reader));
       }
       case LOG_EPOCH -> epoch = reader.readUnsignedInt();
-      case LOG_BATCH -> log.applyBatch(LogBatch.readFrom(reader)).forEach(onReplaced);
+      case LOG_BATCH -> log.applyBatch(LogBatch.readChanges(reader, log)).forEach(onReplaced);
       case LEGACY_LOG_SNAPSHOT -> {
         epoch = reader.readUnsignedInt();
         log = ShardLog.fromSnapshot(LegacyTracks.readBatch(reader, settings));

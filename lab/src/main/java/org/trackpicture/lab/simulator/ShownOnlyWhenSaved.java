@@ -3,12 +3,14 @@ package org.trackpicture.lab.simulator;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.RecordType;
+import org.trackpicture.core.ownership.StateChanges;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
@@ -28,11 +30,14 @@ final class ShownOnlyWhenSaved implements Invariant {
 
   private record LoggedTrack(Machine machine, String trackId) {}
 
+  private record LoggedVersion(Machine machine, String trackId, long version, int epoch) {}
+
   private static final Copies NO_COPIES = new Copies(new BitSet(), null);
 
   private final SavedHistory history;
   private final Map<String, Set<TrackState>> tombstonesByTrackId = new HashMap<>();
   private final Map<TrackState, Copies> copiesByState = new HashMap<>();
+  private final Map<LoggedVersion, TrackState> loggedStates = new HashMap<>();
   private final Map<LoggedTrack, Copies> lastCopiesByTrack = new HashMap<>();
 
   private final Map<String, TrackState> shownStatesByTrackId = new HashMap<>();
@@ -50,7 +55,17 @@ final class ShownOnlyWhenSaved implements Invariant {
     // The states follow the shard and, in a snapshot, the epoch.
     reader.readUnsigned();
     if (type == RecordType.LOG_SNAPSHOT) reader.readUnsigned();
-    for (TrackState state : reader.readList(TrackState::readFrom)) {
+    List<TrackState> states =
+        type == RecordType.LOG_SNAPSHOT
+            ? reader.readList(TrackState::readFrom)
+            : StateChanges.readStates(
+                reader,
+                (trackId, version, epoch) ->
+                    loggedStates.get(new LoggedVersion(machine, trackId, version - 1, epoch)));
+    for (TrackState state : states) {
+      if (!isSynced)
+        loggedStates.put(
+            new LoggedVersion(machine, state.id(), state.version(), state.epoch()), state);
       if (state.dropped())
         tombstonesByTrackId.computeIfAbsent(state.id(), unused -> new HashSet<>()).add(state);
       if (isSynced) markSynced(copiesByState.get(state), machine.postId);

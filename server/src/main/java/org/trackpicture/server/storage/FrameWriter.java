@@ -15,6 +15,9 @@ final class FrameWriter implements Closeable {
   // The JDK copies a heap buffer to a cached native buffer of the same size.
   private static final int MAX_WRITE_BYTES = 256 * 1024;
 
+  private static final ByteBuffer ZEROS =
+      ByteBuffer.allocateDirect(PREALLOCATION_BYTES).asReadOnlyBuffer();
+
   private final FileChannel channel;
   private final long fileNumber;
   private final FileSyncer syncer;
@@ -69,8 +72,7 @@ final class FrameWriter implements Closeable {
   /** Extends the file with zeros if the frames have reached its end. */
   void preallocateSpace() throws IOException {
     if (length >= allocatedLength) {
-      allocatedLength =
-          length + writeFully(channel, ByteBuffer.allocate(PREALLOCATION_BYTES), length);
+      allocatedLength = length + writeFully(channel, ZEROS, length);
     }
   }
 
