@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
@@ -36,11 +37,13 @@ public final class CodecSnapshot {
     private final ByteWriter models = new ByteWriter();
     private final List<Integer> freeSlots = new ArrayList<>();
 
-    public Reader(Precision precision) {
+    /** {@code deduplicator} can replace each state that the stream holds by an equal one. */
+    public Reader(Precision precision, UnaryOperator<TrackState> deduplicator) {
       this.precision = precision;
       stream = new TrackStream(precision, false, new TrackDictionary(), null);
       // Building the index only in TrackDecoder.convertToEncoder would delay the first frame.
       stream.getDictionary().getSlotIndex();
+      stream.getDictionary().deduplicator = deduplicator;
     }
 
     /**

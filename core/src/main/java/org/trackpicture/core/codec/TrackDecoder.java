@@ -2,6 +2,7 @@ package org.trackpicture.core.codec;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.agrona.collections.IntArrayList;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
@@ -87,6 +88,7 @@ public final class TrackDecoder {
   /** Returns an encoder that continues after the decoded frames. This decoder becomes unusable. */
   public TrackEncoder convertToEncoder() {
     failed = true;
+    stream.getDictionary().deduplicator = UnaryOperator.identity();
     stream.getCoder().switchToEncoding();
     return new TrackEncoder(stream, stream.getState().precision);
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
@@ -48,6 +49,9 @@ final class TrackDictionary {
 
   /** Only an encoder looks up ids. */
   private @Nullable SlotIndex slotIndex;
+
+  /** Returns an equal state whose id and attributes another table holds already. */
+  UnaryOperator<TrackState> deduplicator = UnaryOperator.identity();
 
   private int slotCount;
 
@@ -104,7 +108,6 @@ final class TrackDictionary {
       if (state == null) {
         dictionary.freeSlots.set(slot);
       } else {
-        dictionary.ids[slot] = state.id();
         dictionary.setState(slot, state);
       }
     }
@@ -268,7 +271,9 @@ final class TrackDictionary {
     records[record + CLASSES_ALTITUDE] = packInts(getClasses(slot), observation.altitude());
   }
 
-  void setState(int slot, TrackState state) {
+  void setState(int slot, TrackState coded) {
+    TrackState state = deduplicator.apply(coded);
+    ids[slot] = state.id();
     int classes =
         LagModel.getLagClass(state) << DOMAIN_BITS | state.attributes().domain().ordinal();
     records[slot * RECORD_SIZE + CLASSES_ALTITUDE] = packInts(classes, 0);
@@ -300,7 +305,6 @@ final class TrackDictionary {
     if (slot * RECORD_SIZE == records.length) {
       setCapacity(slot + slot / 2 + 16);
     }
-    ids[slot] = state.id();
     setState(slot, state);
     if (slotIndex != null) {
       slotIndex.addSlot(state.id(), slot);

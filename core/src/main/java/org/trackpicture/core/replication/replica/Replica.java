@@ -14,6 +14,7 @@ import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.replication.channel.AsOfTimes;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.track.TrackWeight;
@@ -89,6 +90,22 @@ public final class Replica {
 
   public StateHistory getHistory() {
     return history;
+  }
+
+  /** Returns {@code state} with the replica's instances of its id and attributes, if equal. */
+  public TrackState deduplicateState(TrackState state) {
+    ReplicaEntry entry = findEntry(state.id());
+    Attributes held = entry == null ? null : entry.getState().attributes();
+    return entry == null || !state.attributes().equals(held)
+        ? state
+        : new TrackState(
+            entry.id,
+            state.version(),
+            state.epoch(),
+            state.ownerId(),
+            state.observation(),
+            held,
+            state.dropped());
   }
 
   public @Nullable ReplicaEntry findEntry(String trackId) {

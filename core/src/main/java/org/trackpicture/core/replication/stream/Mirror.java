@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.codec.CodecSnapshot;
 import org.trackpicture.core.codec.TrackDecoder;
+import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.wire.MalformedDataException;
@@ -39,7 +40,7 @@ final class Mirror {
   private final CodecSnapshot.Reader snapshotReader;
   private @Nullable StreamDecoder decoder;
 
-  Mirror(ClusterSettings settings, int relayId, MirrorMessage.Start start) {
+  Mirror(ClusterSettings settings, Replica replica, int relayId, MirrorMessage.Start start) {
     this.relayId = relayId;
     subscriberId = start.subscriberId();
     epoch = start.epoch();
@@ -49,7 +50,7 @@ final class Mirror {
     shardCount = settings.getShardCount();
     format = new FrameFormat(shardCount);
     slotShards = new SlotShards(settings.shardMap());
-    snapshotReader = new CodecSnapshot.Reader(precision);
+    snapshotReader = new CodecSnapshot.Reader(precision, replica::deduplicateState);
   }
 
   boolean isReady() {

@@ -13,6 +13,7 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.SourceMonitor;
+import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /** The streams of which this post is the backup, and the decision to continue one. */
@@ -32,6 +33,7 @@ final class Mirrors {
 
   private final Clock clock;
   private final ClusterSettings settings;
+  private final Replica replica;
   private final Links links;
   private final ClusterView view;
   private final SourceMonitor sourceMonitor;
@@ -45,12 +47,14 @@ final class Mirrors {
   Mirrors(
       Clock clock,
       ClusterSettings settings,
+      Replica replica,
       Links links,
       ClusterView view,
       SourceMonitor sourceMonitor,
       BiConsumer<Mirror, HandshakeMessage.Resume> resumer) {
     this.clock = clock;
     this.settings = settings;
+    this.replica = replica;
     this.links = links;
     this.view = view;
     this.sourceMonitor = sourceMonitor;
@@ -70,7 +74,7 @@ final class Mirrors {
       if (mirror != null) {
         removeMirror(mirror);
       }
-      mirror = new Mirror(settings, relayId, start);
+      mirror = new Mirror(settings, replica, relayId, start);
       mirrors.add(mirror);
       sourceMonitor.addSource(relayId);
     } else if (mirror == null) {

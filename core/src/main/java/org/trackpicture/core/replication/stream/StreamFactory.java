@@ -67,7 +67,7 @@ public final class StreamFactory {
   }
 
   Mirrors createMirrors(BiConsumer<Mirror, HandshakeMessage.Resume> resumer) {
-    return new Mirrors(clock, settings, links, view, sourceMonitor, resumer);
+    return new Mirrors(clock, settings, replica, links, view, sourceMonitor, resumer);
   }
 
   PositionAnnouncer createPositionAnnouncer(
