@@ -2,6 +2,7 @@ package org.trackpicture.server.archive;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -47,9 +48,14 @@ final class ChunkEncoder {
     for (int bucket = 0; bucket < encoders.length; bucket++) {
       buckets.add(new ArrayList<>(states.size() / encoders.length * 3 / 2));
     }
-    states.forEach(
-        state ->
-            buckets.get(ChunkHeader.getBucket(state.track().id(), encoders.length)).add(state));
+    // Sorting numbers leaves only equal hashes to FRAME_ORDER, whose comparisons miss the cache.
+    long[] keys = new long[states.size()];
+    Arrays.setAll(keys, index -> (long) states.get(index).track().id().hashCode() << 32 | index);
+    Arrays.sort(keys);
+    for (long key : keys) {
+      ShownState state = states.get((int) key);
+      buckets.get(ChunkHeader.getBucket(state.track().id(), encoders.length)).add(state);
+    }
     ByteWriter index = new ByteWriter();
     ByteWriter frames = new ByteWriter();
     int previousBucket = 0;
