@@ -51,6 +51,7 @@ public final class ApiServer implements AutoCloseable {
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 2 << 20);
 
   private final EventLoopGroup eventLoops;
+  private final List<ArrivalWatermark> watermarks = new ArrayList<>();
   private final ServerLimits limits;
   private final ExecutorService workers =
       createWorkers("http-worker", WORKER_COUNT, WORKER_QUEUE_CAPACITY);
@@ -78,7 +79,8 @@ public final class ApiServer implements AutoCloseable {
     eventLoops =
         ArrivalWatermark.createEventLoops(
             Math.min(MAX_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()),
-            post::getClusterTimeMillis);
+            post::getClusterTimeMillis,
+            watermarks::add);
     limits = new ServerLimits(computeConnectionLimits(settings.maxConnections()));
     PostDirectory directory = new PostDirectory(settings.peers());
     AlarmMonitor alarmMonitor =
@@ -171,6 +173,13 @@ public final class ApiServer implements AutoCloseable {
   /** Returns the metrics, with which feeds register their counters. */
   public PostMetrics getMetrics() {
     return metrics;
+  }
+
+  /** Returns for how long the latest event loop has not served its sockets, or 0 once closed. */
+  public long getEventLoopDelayMillis() {
+    return eventLoops.isShuttingDown()
+        ? 0
+        : watermarks.stream().mapToLong(ArrivalWatermark::getPollAgeMillis).max().orElse(0);
   }
 
   List<Route> getRoutes() {

@@ -10,6 +10,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.nio.channels.spi.SelectorProvider;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.trackpicture.server.task.TaskErrors;
 
@@ -29,7 +30,7 @@ final class ArrivalWatermark implements SelectStrategy {
   private final LongSupplier clusterClock;
 
   /** The start of the last poll that returned every ready socket. */
-  private ArrivalTime completePollTime;
+  private volatile ArrivalTime completePollTime;
 
   private ArrivalWatermark(LongSupplier clusterClock) {
     this.clusterClock = clusterClock;
@@ -37,13 +38,19 @@ final class ArrivalWatermark implements SelectStrategy {
   }
 
   /** Returns event loops on whose threads {@link #getWatermark} works. */
-  static EventLoopGroup createEventLoops(int loopCount, LongSupplier clusterClock) {
+  static EventLoopGroup createEventLoops(
+      int loopCount, LongSupplier clusterClock, Consumer<ArrivalWatermark> onCreated) {
     EventLoopGroup eventLoops =
         new MultiThreadIoEventLoopGroup(
             loopCount,
             new DefaultThreadFactory("http", true, Thread.MIN_PRIORITY),
             NioIoHandler.newFactory(
-                SelectorProvider.provider(), () -> new ArrivalWatermark(clusterClock)));
+                SelectorProvider.provider(),
+                () -> {
+                  ArrivalWatermark watermark = new ArrivalWatermark(clusterClock);
+                  onCreated.accept(watermark);
+                  return watermark;
+                }));
     for (EventExecutor eventLoop : eventLoops) {
       var unused =
           eventLoop.scheduleWithFixedDelay(() -> {}, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -58,6 +65,11 @@ final class ArrivalWatermark implements SelectStrategy {
   /** Returns how long the data that the calling event loop reads now can have waited. */
   static long getDelayMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - getWatermark().monotonicNanos());
+  }
+
+  /** Returns the time since the loop last found every ready socket. Any thread may call it. */
+  long getPollAgeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - completePollTime.monotonicNanos());
   }
 
   @Override

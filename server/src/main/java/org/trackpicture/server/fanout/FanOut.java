@@ -104,7 +104,12 @@ public final class FanOut implements PictureListener, AutoCloseable {
 
   /** Starts the fan-out thread. {@code post.getStatus()} must already return a snapshot. */
   public void startThread(PostHandle post) {
-    Thread newThread = new Thread(() -> run(post), "fan-out");
+    startThread(post, () -> {});
+  }
+
+  /** {@code beforeCycle} can block, to leave the processor to other threads. */
+  public void startThread(PostHandle post, Runnable beforeCycle) {
+    Thread newThread = new Thread(() -> run(post, beforeCycle), "fan-out");
     newThread.setDaemon(true);
     thread = newThread;
     newThread.start();
@@ -224,12 +229,13 @@ public final class FanOut implements PictureListener, AutoCloseable {
     LockSupport.unpark(thread);
   }
 
-  private void run(PostHandle post) {
+  private void run(PostHandle post, Runnable beforeCycle) {
     long nextCycleNanos = System.nanoTime();
     long nextStatusNanos = nextCycleNanos;
     long nextContactNanos = nextCycleNanos;
     long cycleNanos = CycleInterval.computeNanos(post.getStatus());
     while (!closed) {
+      beforeCycle.run();
       long nowNanos = System.nanoTime();
       EncodingContext context = createContext(post.getStatus(), post.getClusterTimeMillis());
       // A status must follow the steps that it covers.

@@ -2,42 +2,72 @@ package org.trackpicture.server.runtime;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.util.List;
 
 /**
- * Lets the heap grow in proportion to the picture. A young collection takes about the same time
- * however large its generation is, so a busy post needs a large one. No fixed JVM option gives it
- * that and also keeps a brigade's post small; see journal/post-jvm.md.
+ * Decides when G1 marks the heap, and how large the heap is afterwards. G1 itself gives all free
+ * space to the young generation, and then marks continuously because the rest looks full. No fixed
+ * JVM option avoids that for pictures of all sizes; see journal/post-jvm.md.
  */
 final class HeapSizer {
-  /** A third of this is live. */
-  private static final long TARGET_BYTES_PER_TRACK = 3_072;
+  static final long INTERVAL_MILLIS = 500;
+
+  /**
+   * A marking costs time in proportion to the live data, and so does the garbage that it awaits.
+   */
+  private static final long MIN_GARBAGE_BYTES = 24L << 20;
+
+  private static final int LIVE_BYTES_PER_GARBAGE_BYTE = 4;
+
+  /** {@code NewSize}, the survivors and G1's reserve. */
+  private static final long MIN_YOUNG_BYTES = 64L << 20;
+
+  /** A young collection takes about the same time at any size, so a busy post needs a large one. */
+  private static final long YOUNG_BYTES_PER_TRACK = 1_024;
 
   private static final String FREE_PERCENT_OPTION = "MinHeapFreeRatio";
 
   private final HotSpotDiagnosticMXBean options =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-  private final int minFreePercent = readOption(FREE_PERCENT_OPTION);
-  private final int maxFreePercent = readOption("MaxHeapFreeRatio");
-  private int freePercent = minFreePercent;
+  private final List<MemoryPoolMXBean> oldPools =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getName().equals("G1 Old Gen"))
+          .toList();
+  private final int maxFreePercent = Integer.parseInt(readOption("MaxHeapFreeRatio"));
 
-  /** Takes effect when the collector next finishes marking. */
-  void setTrackCount(long trackCount) {
-    Runtime runtime = Runtime.getRuntime();
-    long targetPercent =
-        computeFreePercent(trackCount, runtime.totalMemory() - runtime.freeMemory());
-    int newFreePercent = (int) Math.max(minFreePercent, Math.min(maxFreePercent, targetPercent));
-    if (newFreePercent != freePercent) {
-      freePercent = newFreePercent;
-      options.setVMOption(FREE_PERCENT_OPTION, Integer.toString(freePercent));
+  /** The least use of the old generation since the last marking. */
+  private long liveBytes = Long.MAX_VALUE;
+
+  /** Blocks during a marking. It does nothing in a JVM without the options of a post. */
+  void checkHeap(long trackCount) {
+    long oldBytes = oldPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
+    if (isMarkingDue(oldBytes) && readOption("ExplicitGCInvokesConcurrent").equals("true")) {
+      options.setVMOption(
+          FREE_PERCENT_OPTION,
+          Long.toString(Math.min(maxFreePercent, computeFreePercent(trackCount, oldBytes))));
+      System.gc();
     }
   }
 
-  /** Returns the free part of a heap of the target size. It is negative if that is too small. */
-  static long computeFreePercent(long trackCount, long usedBytes) {
-    return 100 - 100 * usedBytes / Math.max(1, trackCount * TARGET_BYTES_PER_TRACK);
+  /** Returns true once for each portion of garbage in the old generation. */
+  boolean isMarkingDue(long oldBytes) {
+    liveBytes = Math.min(liveBytes, oldBytes);
+    if (oldBytes - liveBytes
+        < Math.max(MIN_GARBAGE_BYTES, liveBytes / LIVE_BYTES_PER_GARBAGE_BYTE)) {
+      return false;
+    }
+    liveBytes = Long.MAX_VALUE;
+    return true;
   }
 
-  private int readOption(String name) {
-    return Integer.parseInt(options.getVMOption(name).getValue());
+  /** Returns the young generation's part of the heap when the old one is at its largest. */
+  static long computeFreePercent(long trackCount, long oldBytes) {
+    long youngBytes = Math.max(MIN_YOUNG_BYTES, trackCount * YOUNG_BYTES_PER_TRACK);
+    return 100 * youngBytes / (youngBytes + oldBytes);
+  }
+
+  private String readOption(String name) {
+    return options.getVMOption(name).getValue();
   }
 }

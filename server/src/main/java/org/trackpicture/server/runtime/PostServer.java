@@ -45,6 +45,7 @@ import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.fanout.LocalContactRecorder;
 import org.trackpicture.server.feed.FeedServer;
 import org.trackpicture.server.feed.FeedServices;
+import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.outbox.Outbox;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.runtime.ProtocolThread.Devices;
@@ -122,7 +123,7 @@ public final class PostServer implements AutoCloseable {
       FanOut fanOut = registerComponent(new FanOut(settings));
       fanOut.setRecorder(archive.getRecorder());
       protocol = registerComponent(createProtocolThread(directory, settings, fanOut, history));
-      fanOut.startThread(protocol);
+      fanOut.startThread(protocol, protocol.getStarvationMonitor()::yieldToEventLoops);
       PostHandle post = new LocalContactRecorder(protocol, fanOut.getLocalContacts());
       Outbox outbox =
           registerComponent(
@@ -154,9 +155,21 @@ public final class PostServer implements AutoCloseable {
                 revocations.repeatRevocation(post);
                 haltIfUndone();
               }));
+      HeapSizer heapSizer = new HeapSizer();
+      registerComponent(
+          new PeriodicTask(
+              "heap-sizer",
+              HeapSizer.INTERVAL_MILLIS,
+              () -> heapSizer.checkHeap(AlarmMonitor.getTrackCount(post.getStatus()))));
       haltIfUndone();
       // Last, so that a process which cannot start never supersedes the post's running incarnation.
       protocol.startThread();
+      protocol.getStarvationMonitor().setEventLoopDelay(api::getEventLoopDelayMillis);
+      registerComponent(
+          new PeriodicTask(
+              "starvation-monitor",
+              StarvationMonitor.SAMPLE_INTERVAL_MILLIS,
+              protocol::checkStarvation));
     } catch (IOException | RuntimeException exception) {
       close();
       throw exception;

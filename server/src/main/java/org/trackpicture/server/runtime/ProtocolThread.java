@@ -1,7 +1,9 @@
 package org.trackpicture.server.runtime;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,6 @@ import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
-import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.storage.FileStorage;
 import org.trackpicture.server.transport.UdpTransport;
@@ -68,7 +69,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   private final EventLog eventLog;
   private final SubmissionQueue submissions;
   private final StallWatchdog watchdog;
-  private final HeapSizer heapSizer = new HeapSizer();
+  private final StarvationMonitor starvation;
   private final BlockingQueue<Runnable> commands = new ArrayBlockingQueue<>(MAX_QUEUED_COMMANDS);
   private final AtomicReference<@Nullable List<TrackFilter>> changedFilters =
       new AtomicReference<>();
@@ -89,7 +90,11 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     this.devices = devices;
     this.eventLog = eventLog;
     this.submissions = new SubmissionQueue(devices.clock(), MAX_QUEUED_REQUESTS);
-    this.watchdog = new StallWatchdog(devices.clock(), devices.transport()::sendStallHeartbeats);
+    this.watchdog = new StallWatchdog(devices.clock(), this::sendStallHeartbeats);
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    this.starvation =
+        new StarvationMonitor(
+            devices.clock(), () -> TimeUnit.NANOSECONDS.toMillis(system.getProcessCpuTime()));
     post.setMaxTrackCount(
         (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TRACK));
     post.setCompressor(new DeflateCompressor());
@@ -101,6 +106,25 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   void startThread() {
     watchdog.startThread();
     thread.start();
+  }
+
+  StarvationMonitor getStarvationMonitor() {
+    return starvation;
+  }
+
+  /** Any thread may call it, and one must at {@link StarvationMonitor#SAMPLE_INTERVAL_MILLIS}. */
+  void checkStarvation() {
+    starvation.takeSampleIfDue();
+    if (starvation.isStarved()) {
+      submissions.applyStarvedTimeout();
+    }
+  }
+
+  /** The roles of a starved post must move at once. */
+  private void sendStallHeartbeats(long stallStartMillis) {
+    if (!starvation.isStarved()) {
+      devices.transport().sendStallHeartbeats(stallStartMillis);
+    }
   }
 
   @Override
@@ -121,7 +145,10 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
                   RefusalReason.OWNER_UNREACHABLE,
                   "this post is retired from the roster; send requests to a member")));
     }
-    return submissions.addRequests(clientId, elapsedMillis, requests);
+    CompletableFuture<List<Result>> results =
+        submissions.addRequests(clientId, elapsedMillis, requests);
+    checkStarvation();
+    return results;
   }
 
   @Override
@@ -163,7 +190,8 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   @Override
   public PostStatus getStatus() {
     // A protocol thread that is paused or stalled publishes nothing while its picture falls behind.
-    PostStatus snapshot = status;
+    // A starved post reads few of its datagrams, so its clients must prefer another post.
+    PostStatus snapshot = starvation.isStarved() ? status.asCutOff() : status;
     long ageMillis = getClusterTimeMillis() - snapshot.clusterTimeMillis();
     return ageMillis > 2 * STATUS_INTERVAL_MILLIS ? snapshot.withElapsedTime(ageMillis) : snapshot;
   }
@@ -202,6 +230,9 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
       while (!stopRequested || post.isEncodingRecord()) {
         long startNanos = System.nanoTime();
         runIteration();
+        starvation.recordIteration();
+        checkStarvation();
+        starvation.yieldToEventLoops();
         LockSupport.parkNanos(startNanos + POLL_INTERVAL_NANOS - System.nanoTime());
         reportStall(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
       }
@@ -283,7 +314,6 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     counters.put("input_queue_refused_requests", submissions.getRefusedRequestCount());
     status = core.withCounters(Collections.unmodifiableMap(counters));
     eventLog.logStatusChanges(status);
-    heapSizer.setTrackCount(AlarmMonitor.getTrackCount(status));
   }
 
   @Override

@@ -1,8 +1,10 @@
 package org.trackpicture.server.runtime;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,10 @@ final class SubmissionQueue {
   private static final long MAX_TOTAL_DELAY_MILLIS = 3_500;
 
   private static final long RESULT_TIMEOUT_MILLIS = 4_900;
+
+  /** A starved post can take seconds to read a request, and as long to send its results. */
+  private static final long STARVED_RESULT_TIMEOUT_MILLIS = 500;
+
   private static final int MAX_PART_REQUEST_COUNT = 1_000;
 
   /** This many clients can each use their whole capacity before the queue is full for all. */
@@ -73,6 +79,10 @@ final class SubmissionQueue {
       new PriorityQueue<>(
           Comparator.comparingLong(Part::rank).thenComparingLong(Part::serialNumber));
   private final Map<String, Integer> requestCountsByClient = new HashMap<>();
+
+  /** In the order of arrival. The results' timeout bounds it. */
+  private final Deque<Part> unansweredParts = new ArrayDeque<>();
+
   private volatile long drainedAtMillis;
   private int queuedRequestCount;
   private long nextSerialNumber;
@@ -150,12 +160,35 @@ final class SubmissionQueue {
             requests,
             new CompletableFuture<>());
     parts.add(part);
+    removeAnsweredParts();
+    unansweredParts.add(part);
     addRequestCount(submission.clientId, requests.size());
     return part.results()
         .orTimeout(
             RESULT_TIMEOUT_MILLIS - (submission.progressAtMillis - submission.queuedAtMillis),
             TimeUnit.MILLISECONDS)
         .exceptionally(timeout -> resolveTimeout(part));
+  }
+
+  /** Applies the shorter timeout of a post that lacks processor time. Any thread may call it. */
+  void applyStarvedTimeout() {
+    for (Part part :
+        findPartsQueuedBefore(clock.getMonotonicMillis() - STARVED_RESULT_TIMEOUT_MILLIS)) {
+      part.results().complete(resolveTimeout(part));
+    }
+  }
+
+  private synchronized List<Part> findPartsQueuedBefore(long timeMillis) {
+    removeAnsweredParts();
+    return unansweredParts.stream()
+        .filter(part -> part.submission().queuedAtMillis < timeMillis)
+        .toList();
+  }
+
+  private void removeAnsweredParts() {
+    while (!unansweredParts.isEmpty() && unansweredParts.getFirst().results().isDone()) {
+      unansweredParts.removeFirst();
+    }
   }
 
   private synchronized List<Result> resolveTimeout(Part part) {
@@ -202,6 +235,7 @@ final class SubmissionQueue {
   private synchronized List<Part> removeDueParts(int maxRequestCount) {
     if (parts.isEmpty()) {
       fairOrder.onIdle();
+      removeAnsweredParts();
       return List.of();
     }
     List<Part> dueParts = new ArrayList<>();

@@ -32,7 +32,8 @@ class InternalErrorApiTest extends ApiFixture {
                 throw error;
               }
               return 0;
-            });
+            },
+            watermark -> {});
     try {
       assertThat(uncaught.get(30, TimeUnit.SECONDS)).isSameAs(error);
     } finally {

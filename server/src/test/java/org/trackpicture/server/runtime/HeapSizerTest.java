@@ -2,33 +2,29 @@ package org.trackpicture.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
-import java.lang.management.ManagementFactory;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class HeapSizerTest {
-  private static String readOption(String name) {
-    return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-        .getVMOption(name)
-        .getValue();
-  }
-
-  @Test
-  void divisionGetsFreeSpaceAndBrigadeDoesNot() {
-    assertThat(HeapSizer.computeFreePercent(600_000, 921_600_000)).isEqualTo(50);
-    assertThat(HeapSizer.computeFreePercent(60_000, 224 << 20)).isNegative();
-    assertThat(HeapSizer.computeFreePercent(0, 1 << 20)).isNegative();
-  }
-
-  @Test
-  void optionStaysBetweenItsConfiguredBounds() {
-    String configuredPercent = readOption("MinHeapFreeRatio");
+  private static long[] findMarkings(long... oldMebibytes) {
     HeapSizer sizer = new HeapSizer();
+    return LongStream.of(oldMebibytes).filter(size -> sizer.isMarkingDue(size << 20)).toArray();
+  }
 
-    sizer.setTrackCount(Integer.MAX_VALUE);
-    assertThat(readOption("MinHeapFreeRatio")).isEqualTo(readOption("MaxHeapFreeRatio"));
+  @Test
+  void youngGenerationGrowsWithThePicture() {
+    assertThat(HeapSizer.computeFreePercent(0, 64 << 20)).isEqualTo(50);
+    assertThat(HeapSizer.computeFreePercent(60_000, 192 << 20)).isEqualTo(25);
+    assertThat(HeapSizer.computeFreePercent(600_000, 614_400_000)).isEqualTo(50);
+  }
 
-    sizer.setTrackCount(0);
-    assertThat(readOption("MinHeapFreeRatio")).isEqualTo(configuredPercent);
+  @Test
+  void markingAwaitsGarbageAboveWhatTheLastOneLeft() {
+    assertThat(findMarkings(60, 83, 84, 85, 70, 93, 94)).containsExactly(84, 94);
+  }
+
+  @Test
+  void largeHeapAwaitsMoreGarbage() {
+    assertThat(findMarkings(800, 900, 999, 1_000)).containsExactly(1_000);
   }
 }

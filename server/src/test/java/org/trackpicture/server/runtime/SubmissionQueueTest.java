@@ -65,6 +65,23 @@ class SubmissionQueueTest {
   }
 
   @Test
+  void starvedPostAnswersEarlyAndNeverDeliversWhatItHasRefused() {
+    CompletableFuture<List<Result>> taken = addRequests(1);
+    queue.drainRequests(1, (clientId, elapsedMillis, requests, onResults) -> {});
+    CompletableFuture<List<Result>> queued = addRequests(1);
+    nowMillis += 501;
+    CompletableFuture<List<Result>> recent = addRequests(1);
+
+    queue.applyStarvedTimeout();
+    drainRequests();
+
+    assertThat(taken).isCompletedWithValue(List.of(new Result.Unknown()));
+    assertOverloaded(queued, 1);
+    assertThat(recent).isCompletedWithValue(List.of(SAVED));
+    assertThat(deliveredRequests).hasSize(1);
+  }
+
+  @Test
   void postThatAdmitsNothingStillRefusesRequestsThatWaitedTooLong() {
     CompletableFuture<List<Result>> expired = addRequests(1);
     nowMillis += 1_001;
