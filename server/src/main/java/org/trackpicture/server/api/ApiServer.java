@@ -20,6 +20,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,7 +106,12 @@ public final class ApiServer implements AutoCloseable {
     List<Route> routes = new ArrayList<>();
     routes.addAll(
         new ReportEndpoint(
-                clusterSettings.precision(), post, metrics, accessControl.getAuditLog(), workers)
+                clusterSettings.precision(),
+                post,
+                metrics,
+                accessControl.getAuditLog(),
+                limits,
+                workers)
             .getRoutes());
     HistoryEndpoints history =
         new HistoryEndpoints(clusterSettings, post, fanOut, archive, historyReaders);
@@ -180,6 +186,11 @@ public final class ApiServer implements AutoCloseable {
     return eventLoops.isShuttingDown()
         ? 0
         : watermarks.stream().mapToLong(ArrivalWatermark::getPollAgeMillis).max().orElse(0);
+  }
+
+  /** While {@code condition} holds, new connections are closed and reports are not parsed. */
+  public void setShedding(BooleanSupplier condition) {
+    limits.setShedding(condition);
   }
 
   List<Route> getRoutes() {

@@ -62,6 +62,7 @@ final class ReportEndpoint {
 
   private final PostMetrics metrics;
   private final AuditLog auditLog;
+  private final ServerLimits limits;
   private final Executor workers;
   private final DatedRequestSubmitter nameSubmitter;
 
@@ -70,12 +71,14 @@ final class ReportEndpoint {
       PostHandle post,
       PostMetrics metrics,
       AuditLog auditLog,
+      ServerLimits limits,
       Executor workers) {
     this.precision = precision;
     this.post = post;
 
     this.metrics = metrics;
     this.auditLog = auditLog;
+    this.limits = limits;
     this.workers = workers;
     nameSubmitter = new DatedRequestSubmitter(post, new DecisionClock(post::getClusterTimeMillis));
   }
@@ -95,6 +98,7 @@ final class ReportEndpoint {
             Permission.SUBMIT_REPORTS,
             MAX_BODY_BYTES,
             exchange -> {
+              limits.checkProcessorTime();
               RequestTimer timer = RequestTimer.createForReports(post);
               if (exchange.getBody().readableBytes() <= MAX_INLINE_BODY_BYTES) {
                 submitReports(exchange, timer);

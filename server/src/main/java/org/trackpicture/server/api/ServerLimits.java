@@ -10,6 +10,7 @@ import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.trackpicture.server.access.ConnectionQuota;
 import org.trackpicture.server.access.HandshakeLimiter;
 import org.trackpicture.server.access.RetransmissionMonitor;
@@ -32,6 +33,8 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
   private final Semaphore streamPermits;
   private final MemoryBudget memoryBudget = new MemoryBudget(Runtime.getRuntime().maxMemory());
   private final AtomicLong refusedCount = new AtomicLong();
+
+  private volatile BooleanSupplier isShedding = () -> false;
 
   ServerLimits(ConnectionLimits limits) {
     this.limits = limits;
@@ -57,6 +60,19 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
         "http_request_memory_bytes",
         "Memory reserved for requests in progress and unread responses.",
         memoryBudget::getByteCount);
+  }
+
+  void setShedding(BooleanSupplier condition) {
+    isShedding = condition;
+  }
+
+  /** Throws {@link ProblemException} if the post has no processor time to parse a body. */
+  void checkProcessorTime() {
+    if (isShedding.getAsBoolean()) {
+      throw new ProblemException(
+          HttpResponseStatus.SERVICE_UNAVAILABLE,
+          "the post lacks processor time; nothing was submitted, so send to another post");
+    }
   }
 
   MemoryBudget getMemoryBudget() {
@@ -88,6 +104,12 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     Channel connection = (Channel) message;
+    if (isShedding.getAsBoolean()) {
+      // A handshake costs as much as ten requests, and the client can try another post at once.
+      refusedCount.incrementAndGet();
+      connection.unsafe().closeForcibly();
+      return;
+    }
     if (!connectionQuota.admitConnection(connection, refusedCount::incrementAndGet)) {
       refusedCount.incrementAndGet();
       connection.attr(OVER_LIMIT).set(true);

@@ -165,6 +165,7 @@ public final class PostServer implements AutoCloseable {
       // Last, so that a process which cannot start never supersedes the post's running incarnation.
       protocol.startThread();
       protocol.getStarvationMonitor().setEventLoopDelay(api::getEventLoopDelayMillis);
+      api.setShedding(protocol.getStarvationMonitor()::mustYield);
       registerComponent(
           new PeriodicTask(
               "starvation-monitor",

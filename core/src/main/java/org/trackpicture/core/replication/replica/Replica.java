@@ -95,8 +95,11 @@ public final class Replica {
   /** Returns {@code state} with the replica's instances of its id and attributes, if equal. */
   public TrackState deduplicateState(TrackState state) {
     ReplicaEntry entry = findEntry(state.id());
-    Attributes held = entry == null ? null : entry.getState().attributes();
-    return entry == null || !state.attributes().equals(held)
+    if (entry == null) {
+      return state;
+    }
+    Attributes held = entry.getState().attributes();
+    return !state.attributes().equals(held)
         ? state
         : new TrackState(
             entry.id,
