@@ -40,6 +40,9 @@ final class NonBlockingOutput extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) {
+    if (WarmUp.ownsCurrentThread()) {
+      return;
+    }
     byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
     writer.execute(
         () -> {

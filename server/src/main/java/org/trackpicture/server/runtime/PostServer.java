@@ -25,6 +25,8 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.post.Post;
 import org.trackpicture.core.post.PostHost;
 import org.trackpicture.core.post.PostStatus;
@@ -70,14 +72,18 @@ public final class PostServer implements AutoCloseable {
   private static final int POSTS_PER_PAIR = 2;
 
   private final PostConfig config;
+  private final boolean isVolatile;
   private final PeerDirectory peers;
+  private final FanOut fanOut;
   private final ProtocolThread protocol;
   private final CompletableFuture<String> haltReason = new CompletableFuture<>();
   private final RevocationHistory revocations;
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
-  private PostServer(PostConfig config, @Nullable ProcessHistory history) throws IOException {
+  private PostServer(PostConfig config, @Nullable ProcessHistory history, boolean isVolatile)
+      throws IOException {
     this.config = config;
+    this.isVolatile = isVolatile;
     try {
       DataDirectory directory =
           registerComponent(
@@ -120,9 +126,9 @@ public final class PostServer implements AutoCloseable {
                   config.archive(),
                   settings.precision()));
       archive.startThread();
-      FanOut fanOut = registerComponent(new FanOut(settings));
+      fanOut = registerComponent(new FanOut(settings));
       fanOut.setRecorder(archive.getRecorder());
-      protocol = registerComponent(createProtocolThread(directory, settings, fanOut, history));
+      protocol = registerComponent(createProtocolThread(directory, settings, history));
       fanOut.startThread(protocol, protocol.getStarvationMonitor()::yieldToEventLoops);
       PostHandle post = new LocalContactRecorder(protocol, fanOut.getLocalContacts());
       Outbox outbox =
@@ -155,12 +161,6 @@ public final class PostServer implements AutoCloseable {
                 revocations.repeatRevocation(post);
                 haltIfUndone();
               }));
-      HeapSizer heapSizer = new HeapSizer();
-      registerComponent(
-          new PeriodicTask(
-              "heap-sizer",
-              HeapSizer.INTERVAL_MILLIS,
-              () -> heapSizer.checkHeap(AlarmMonitor.getTrackCount(post.getStatus()))));
       haltIfUndone();
       // Last, so that a process which cannot start never supersedes the post's running incarnation.
       protocol.startThread();
@@ -180,7 +180,16 @@ public final class PostServer implements AutoCloseable {
   /** {@code history} is that of the previous server of this process, or null for the first. */
   public static PostServer startServer(PostConfig config, @Nullable ProcessHistory history)
       throws IOException {
-    PostServer server = new PostServer(config, history);
+    PostServer server = new PostServer(config, history, false);
+    HeapSizer heapSizer = new HeapSizer();
+    server.registerComponent(
+        new PeriodicTask(
+            "heap-sizer",
+            HeapSizer.INTERVAL_MILLIS,
+            () -> heapSizer.checkHeap(AlarmMonitor.getTrackCount(server.getStatus()))));
+    WarmUp warmUp = server.registerComponent(new WarmUp());
+    server.protocol.delayBootstrap(warmUp.getReadiness());
+    warmUp.startThread(server, config.dataDirectory().resolve(WarmUp.DIRECTORY_NAME));
     LOGGER.info(
         "post {} listens for peers on udp://{} and serves {}://{}",
         config.getName(),
@@ -188,6 +197,24 @@ public final class PostServer implements AutoCloseable {
         config.httpTls() ? "https" : "http",
         formatAddress(config.httpAddress()));
     return server;
+  }
+
+  /** Starts a post of a {@link WarmUp}. It never syncs its log, so its data is worthless. */
+  static PostServer startVolatileServer(PostConfig config) throws IOException {
+    return new PostServer(config, null, true);
+  }
+
+  PostStatus getStatus() {
+    return protocol.getStatus();
+  }
+
+  /** Returns the number of updates that the post has shown, as of about a second ago. */
+  long getStepCount() {
+    return fanOut.getStatistics().stepCount();
+  }
+
+  CompletableFuture<AdminResult> executeAdminCommand(AdminCommand command) {
+    return protocol.executeAdminCommand(command);
   }
 
   /** Returns the version in the JAR's manifest. */
@@ -252,10 +279,7 @@ public final class PostServer implements AutoCloseable {
   }
 
   private ProtocolThread createProtocolThread(
-      DataDirectory directory,
-      ClusterSettings settings,
-      FanOut fanOut,
-      @Nullable ProcessHistory history)
+      DataDirectory directory, ClusterSettings settings, @Nullable ProcessHistory history)
       throws IOException {
     Clock clock = new SystemClock();
     Roster roster = peers.getRoster();
@@ -263,7 +287,9 @@ public final class PostServer implements AutoCloseable {
     UdpTransport transport = registerComponent(openTransport(clock, transportCounters));
     transport.setUndoEndpoints(revocations::getUndos, revocations::addSigned);
     FileStorage.Opened opened =
-        FileStorage.openStorage(directory, config.getPositionCopyFile(), clock);
+        isVolatile
+            ? FileStorage.openVolatileStorage(directory, config.getPositionCopyFile(), clock)
+            : FileStorage.openStorage(directory, config.getPositionCopyFile(), clock);
     FileStorage storage = registerComponent(opened.storage());
     EventLog eventLog = new EventLog(roster);
     PostEvents events = new PostEvents(fanOut, transport, revocations, eventLog, haltReason);

@@ -76,6 +76,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   private final Map<String, UnsavedFactsExchange.Entry> unsavedFactsById =
       new ConcurrentHashMap<>();
   private final Thread thread = new Thread(this::runLoop, "protocol");
+  private volatile CompletableFuture<?> bootstrapGate = CompletableFuture.completedFuture(true);
   private volatile PostStatus status;
   private volatile long clusterTimeOffsetMillis;
   private volatile boolean holdsRole;
@@ -153,6 +154,17 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
 
   @Override
   public CompletableFuture<AdminResult> executeAdminCommand(AdminCommand command) {
+    return command instanceof AdminCommand.Bootstrap
+        ? bootstrapGate.thenCompose(unused -> queueCommand(command))
+        : queueCommand(command);
+  }
+
+  /** A new cluster has no users yet, so it can take its first roles with compiled code. */
+  void delayBootstrap(CompletableFuture<?> readiness) {
+    bootstrapGate = readiness;
+  }
+
+  private CompletableFuture<AdminResult> queueCommand(AdminCommand command) {
     CompletableFuture<AdminResult> result = new CompletableFuture<>();
     Consumer<AdminResult> onResult =
         outcome -> {

@@ -102,6 +102,13 @@ public final class FileStorage implements Storage, Closeable {
         FileSyncer.FDATASYNC);
   }
 
+  /** Opens a storage that never syncs, for data that is discarded with the process. */
+  public static Opened openVolatileStorage(
+      DataDirectory directory, Path positionCopyFile, Clock clock) throws IOException {
+    return openStorage(
+        directory, positionCopyFile, new WriteQueue(clock, QUEUE_CAPACITY_BYTES), channel -> {});
+  }
+
   static Opened openStorage(
       DataDirectory directory, Path positionCopyFile, WriteQueue queue, FileSyncer syncer)
       throws IOException {
