@@ -52,6 +52,36 @@ class TakClientIT extends SharedTakCluster {
   }
 
   @Test
+  void mergedAliasIsDeletedAndReturnsAfterItsSeparation() throws Exception {
+    try (TakClient client = connectClient("osprey", "merger", "viewer")) {
+      cluster.sendMessages(
+          "cot-listen_tcp",
+          formatCotEvent("twin-a", "a-u-A", getTimeBefore(900), 54),
+          formatCotEvent("twin-b", "a-u-A", getTimeBefore(900), 54.001));
+      client.waitForRecord("uid", "twin-b");
+      cluster.waitForTrack("twin-a");
+      cluster.waitForTrack("twin-b");
+
+      assertThat(cluster.reader.mergeTracks("twin-a", "twin-b").trackId()).isEqualTo("twin-b");
+
+      assertThat(client.waitForRecord("link", "twin-b").path("type").asText()).isEqualTo("t-x-d-d");
+      waitUntil(
+          () -> assertThat(cluster.waitForTrack("twin-b").mergedIds()).containsExactly("twin-b"));
+      assertThat(cluster.reader.amendLabel("twin-b", "BOTH").mergedInto()).isEqualTo("twin-a");
+      assertThat(client.waitForRecord("callsign", "BOTH").path("uid").asText()).isEqualTo("twin-a");
+      int eventCount = client.readRecords("uid", "twin-b").size();
+
+      cluster.reader.separateTrack("twin-b");
+
+      waitUntil(() -> assertThat(cluster.waitForTrack("twin-b").trackId()).isEqualTo("twin-b"));
+      waitUntil(
+          () -> assertThat(client.readRecords("uid", "twin-b")).hasSizeGreaterThan(eventCount));
+      cluster.reader.dropTrack("twin-a");
+      cluster.reader.dropTrack("twin-b");
+    }
+  }
+
+  @Test
   void rolesDecideWhoSendsReceivesAndDeletes() throws Exception {
     try (TakClient sensor = connectClient("kestrel", "radar", "sensor");
         TakClient viewer = connectClient("kestrel", "guest", "viewer");

@@ -107,7 +107,7 @@ final class ReadHistory {
   synchronized SubmitResult recordDrop(String trackId, SubmitResult result) {
     if (result.status() == SubmitResult.Status.SAVED) {
       long nowMillis = MonotonicClock.getNowMillis();
-      renewRead(trackId, nowMillis)
+      renewRead(Objects.requireNonNullElse(result.mergedInto(), trackId), nowMillis)
           .addDrop(new Drop(result.version(), result.decidedAt(), false), null);
       removeOldReads(nowMillis);
     }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *     time
  * @param positionApplied false if only the identity or the alert of a saved report was applied
  * @param historyId the history in which the result holds; a restore or a forced roster can void it
+ * @param mergedInto the track that has taken a request for its alias, and has the {@code version}
  */
 public record SubmitResult(
     @Nullable String trackId,
@@ -22,7 +23,8 @@ public record SubmitResult(
     @Nullable String detail,
     @Nullable Long decidedAt,
     @Nullable Boolean positionApplied,
-    @Nullable String historyId) {
+    @Nullable String historyId,
+    @Nullable String mergedInto) {
   /** What happened to the request. */
   public enum Status {
     /** It is on the owner's and the standby's disks. */
@@ -84,6 +86,7 @@ public record SubmitResult(
         detail,
         decidedAt,
         positionApplied,
+        null,
         null);
   }
 

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param revivedAt the time of the request that last made the track live again
  * @param unconfirmed whether the track is from a stored picture or a forced recovery, so that a
  *     later position can exist
+ * @param mergedIds the ids that are merged into this track
  */
 public record Track(
     String trackId,
@@ -69,7 +70,8 @@ public record Track(
     @Nullable String role,
     @Nullable Long droppedAt,
     @Nullable Long revivedAt,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> mergedIds) {
   /** The values with which {@code source} contradicts the track. It agrees where one is null. */
   public record Conflict(
       String source,
@@ -110,6 +112,7 @@ public record Track(
   public Track {
     alerts = alerts == null ? List.of() : List.copyOf(alerts);
     conflicts = conflicts == null ? List.of() : List.copyOf(conflicts);
+    mergedIds = mergedIds == null ? List.of() : List.copyOf(mergedIds);
   }
 
   public Track(
@@ -185,7 +188,8 @@ public record Track(
         null,
         null,
         null,
-        false);
+        false,
+        List.of());
   }
 
   public Track(

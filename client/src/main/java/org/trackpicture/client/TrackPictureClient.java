@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TrackPictureClient {
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(20);
+  private static final String MERGE_PATH = "/v1/merges/";
   private static final String TRACK_PATH = "/v1/tracks/";
   private static final String JSON_TYPE = "application/json";
 
@@ -258,6 +259,19 @@ public final class TrackPictureClient {
     return readHistory.recordDrop(trackId, submitDecision("DELETE", trackId, new byte[0]));
   }
 
+  /** Merges two tracks. The greater id becomes an alias of the smaller. */
+  public SubmitResult mergeTracks(String trackId, String otherId) throws IOException {
+    // The alias's id orders this client's decisions about the merge.
+    boolean isAlias = trackId.compareTo(otherId) > 0;
+    byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("with", isAlias ? otherId : trackId));
+    return submitDecision("PUT", MERGE_PATH, isAlias ? trackId : otherId, body);
+  }
+
+  /** Makes {@code aliasId} a track of its own again, which no automatic merge takes. */
+  public SubmitResult separateTrack(String aliasId) throws IOException {
+    return submitDecision("DELETE", MERGE_PATH, aliasId, new byte[0]);
+  }
+
   /** Returns the matching tracks, and how current the answering post's picture is. */
   public PictureSnapshot readPicture(Filter filter) throws IOException {
     Response<byte[]> response = sendGet(addStaleParameter("/v1/tracks" + filter.toQuery()));
@@ -380,8 +394,13 @@ public final class TrackPictureClient {
 
   private SubmitResult submitDecision(String method, String trackId, byte[] body)
       throws IOException {
+    return submitDecision(method, TRACK_PATH, trackId, body);
+  }
+
+  private SubmitResult submitDecision(String method, String pathPrefix, String trackId, byte[] body)
+      throws IOException {
     return submitDatedRequest(
-        method, TRACK_PATH, trackId, Map.of("Idempotency-Key", UUID.randomUUID().toString()), body);
+        method, pathPrefix, trackId, Map.of("Idempotency-Key", UUID.randomUUID().toString()), body);
   }
 
   private SubmitResult submitDatedRequest(

@@ -235,7 +235,8 @@ final class FactsCoder {
             dropOrigin.equals(Origin.NONE)
                 ? previous.drops()
                 : List.of(new Drop(Scope.OWN, true, dropOrigin.decidedAtMillis(), dropOrigin)),
-            previous.events());
+            previous.events(),
+            previous.merges());
     TrackFacts actual = facts.withSources(List.of());
     if (selectPart(Part.REMAINDER, 0).codeFlag(actual.equals(predicted))) {
       return predicted;

@@ -273,8 +273,9 @@ final class Admission {
             position == null
                 ? 0
                 : Math.min(nowMillis, precision.toMillis(position.observation().time())));
-    return ending.withAmendments(
-        Amendments.fromDecisions(Decisions.createCleared(clearedAtMillis)));
+    return ending
+        .withAmendments(Amendments.fromDecisions(Decisions.createCleared(clearedAtMillis)))
+        .joinFacts(MergeRules.endAllMerges(heldFacts));
   }
 
   /** A name that a feed has cached from before a drop names the returning track too. */
@@ -293,6 +294,6 @@ final class Admission {
     Claim renewed = Claim.createClaim(Field.LABEL, latest.value(), droppedAtMillis + 1);
     return stated.joinFacts(
         TrackFacts.NONE.withSources(
-            List.of(new SourceFacts(Scope.OWN, source, 0, List.of(renewed)))));
+            List.of(new SourceFacts(Scope.ofSource(source), source, 0, List.of(renewed)))));
   }
 }

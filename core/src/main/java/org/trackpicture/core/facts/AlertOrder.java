@@ -101,7 +101,7 @@ final class AlertOrder {
         kind,
         event.content().cotType(),
         event.content().detail(),
-        event.sources().get(0),
+        Scope.getSourceName(event.sources().get(0)),
         event.getStatedAtMillis(),
         validUntilMillis,
         isLatestReport ? event.content().validitySeconds() : 0,
@@ -166,9 +166,27 @@ final class AlertOrder {
 
   private State compareCovered(Event alert, Removal removal) {
     return (removal.kindMask() & getKindBit(alert)) != 0
-            && removal.event().key().scope().equals(alert.key().scope())
+            && coversScope(removal.event().key(), alert.key().scope())
         ? compareEvents(alert, removal.event())
         : State.ACTIVE;
+  }
+
+  /** A client cancels the alert of an alias under the id that it sees. */
+  private static boolean coversScope(Event.Key removal, Scope scope) {
+    return removal.scope().equals(scope)
+        || (removal.type() != Event.Type.DROP
+            && removal.scope().equals(new Scope(scope.cluster(), "")));
+  }
+
+  /** Returns the events, with each alert that has ended marked as expired. */
+  List<Event> expireEndedAlerts() {
+    return facts.events().stream()
+        .map(
+            event ->
+                event.isAlert() && computeState(event) == State.ENDED
+                    ? event.withUntil(event.untilMillis(), true)
+                    : event)
+        .toList();
   }
 
   private State compareEvents(Event alert, Event removal) {

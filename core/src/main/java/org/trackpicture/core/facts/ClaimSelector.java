@@ -54,7 +54,9 @@ final class ClaimSelector {
     return contradictionsBySource.isEmpty()
         ? List.of()
         : contradictionsBySource.entrySet().stream()
-            .map(entry -> new Conflict(entry.getKey().source(), entry.getValue()))
+            .map(
+                entry ->
+                    new Conflict(Scope.getSourceName(entry.getKey().source()), entry.getValue()))
             .sorted(Conflict.SEVERITY_ORDER)
             .toList();
   }

@@ -3,6 +3,7 @@ package org.trackpicture.core.facts;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.AlertKind;
 
@@ -98,6 +99,17 @@ public record Event(
 
   private static String selectGreater(String first, String second) {
     return first.compareTo(second) >= 0 ? first : second;
+  }
+
+  Event moveEvent(UnaryOperator<Scope> moveScope, UnaryOperator<String> moveSource) {
+    return new Event(
+        new Key(
+            moveScope.apply(key.scope), key.type, key.kind, key.statedAtMillis, key.contentHash),
+        sources.stream().map(moveSource).sorted().toList(),
+        receipts,
+        untilMillis,
+        isExpired,
+        content);
   }
 
   boolean sharesSourceWith(Event other) {

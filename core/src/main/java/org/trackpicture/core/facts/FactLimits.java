@@ -11,11 +11,13 @@ import org.trackpicture.core.cluster.ClusterSettings;
 public final class FactLimits {
   static final int MAX_SOURCE_COUNT = 32;
   static final int MAX_EVENT_COUNT = 32;
+  static final int MAX_MERGE_COUNT = 32;
 
   private FactLimits() {}
 
   /** Evicts the oldest sources and events that the view does not need, and unshown details. */
-  public static TrackFacts limitFacts(TrackFacts facts, ClusterSettings settings) {
+  public static TrackFacts limitFacts(TrackFacts unlimited, ClusterSettings settings) {
+    TrackFacts facts = MergedFacts.removeSeparated(limitMerges(unlimited));
     if (facts.sources().size() <= MAX_SOURCE_COUNT && facts.events().isEmpty()) {
       return facts;
     }
@@ -48,6 +50,21 @@ public final class FactLimits {
                         ? event
                         : event.withDetail(""))
             .toList());
+  }
+
+  /** The oldest separations go first, and those of operators last. */
+  private static TrackFacts limitMerges(TrackFacts facts) {
+    return facts.merges().size() <= MAX_MERGE_COUNT
+        ? facts
+        : facts.withMerges(
+            facts.merges().stream()
+                .sorted(
+                    Comparator.comparing(MergeState::phase)
+                        .thenComparing(merge -> !merge.isSeparatedByOperator())
+                        .thenComparingLong(merge -> -merge.startedAtMillis()))
+                .limit(MAX_MERGE_COUNT)
+                .sorted(MergeState.KEY_ORDER)
+                .toList());
   }
 
   static boolean isShown(Event event, TrackView view) {

@@ -24,6 +24,7 @@ final class FactsFormat {
   private static final int HAS_AMENDMENTS = 2;
   private static final int HAS_DROPS = 4;
   private static final int HAS_EVENTS = 8;
+  private static final int HAS_MERGES = 16;
 
   private final List<String> names = new ArrayList<>();
   private long lastMillis;
@@ -34,7 +35,8 @@ final class FactsFormat {
         (position == null ? 0 : HAS_POSITION)
             | (facts.amendments().isEmpty() ? 0 : HAS_AMENDMENTS)
             | (facts.drops().isEmpty() ? 0 : HAS_DROPS)
-            | (facts.events().isEmpty() ? 0 : HAS_EVENTS));
+            | (facts.events().isEmpty() ? 0 : HAS_EVENTS)
+            | (facts.merges().isEmpty() ? 0 : HAS_MERGES));
     if (position != null) {
       position.observation().writeTo(writer);
       position.quality().writeTo(writer);
@@ -45,6 +47,7 @@ final class FactsFormat {
     if (!facts.amendments().isEmpty()) writer.writeList(facts.amendments(), this::writeAmendments);
     if (!facts.drops().isEmpty()) writer.writeList(facts.drops(), this::writeDrop);
     if (!facts.events().isEmpty()) writer.writeList(facts.events(), this::writeEvent);
+    if (!facts.merges().isEmpty()) writer.writeList(facts.merges(), this::writeMerge);
   }
 
   TrackFacts readFacts(ByteReader reader) {
@@ -61,7 +64,31 @@ final class FactsFormat {
         List.copyOf(reader.readList(this::readSource)),
         (flags & HAS_AMENDMENTS) == 0 ? List.of() : reader.readList(this::readAmendments),
         (flags & HAS_DROPS) == 0 ? List.of() : reader.readList(this::readDrop),
-        (flags & HAS_EVENTS) == 0 ? List.of() : reader.readList(this::readEvent));
+        (flags & HAS_EVENTS) == 0 ? List.of() : reader.readList(this::readEvent),
+        (flags & HAS_MERGES) == 0 ? List.of() : reader.readList(this::readMerge));
+  }
+
+  private void writeMerge(MergeState merge, ByteWriter writer) {
+    writeName(merge.aliasId(), writer);
+    writeName(merge.primaryId(), writer);
+    writeTime(merge.startedAtMillis(), writer);
+    merge.origin().writeTo(writer.writeEnum(merge.phase()));
+    writer.writeBoolean(merge.isSeparatedByOperator());
+  }
+
+  private MergeState readMerge(ByteReader reader) {
+    MergeState merge =
+        new MergeState(
+            readName(reader),
+            readName(reader),
+            readTime(reader),
+            reader.readEnum(MergeState.Phase.values()),
+            Origin.readFrom(reader),
+            reader.readBoolean());
+    if (!merge.aliasId().isEmpty() && merge.aliasId().compareTo(merge.primaryId()) <= 0) {
+      throw new MalformedDataException("the alias of " + merge + " is not the greater id");
+    }
+    return merge;
   }
 
   private void writeSource(SourceFacts source, ByteWriter writer) {

@@ -54,7 +54,8 @@ public final class FederatedFacts {
         facts.sources().stream().filter(source -> !source.scope().isFederated()).toList(),
         facts.amendments().stream().filter(amended -> !amended.scope().isFederated()).toList(),
         facts.drops().stream().filter(drop -> !drop.scope().isFederated()).toList(),
-        facts.events().stream().filter(event -> !event.key().scope().isFederated()).toList());
+        facts.events().stream().filter(event -> !event.key().scope().isFederated()).toList(),
+        List.of());
   }
 
   /** Returns whether the two differ at most in the times at which sources have repeated a value. */

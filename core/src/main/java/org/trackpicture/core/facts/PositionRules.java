@@ -117,8 +117,11 @@ final class PositionRules {
       return isReachable ? Verdict.KEEPS : Verdict.DISCARDS;
     }
     // A feed that has restarted cannot know that its sensor has reused a number meanwhile.
-    boolean isTrackNumber = !isExact && held.id().startsWith(TrackState.TRACK_NUMBER_PREFIX);
+    boolean isOwnId = Scope.getAliasId(report.source()).isEmpty();
+    boolean isTrackNumber =
+        isOwnId && !isExact && held.id().startsWith(TrackState.TRACK_NUMBER_PREFIX);
     if ((report.quality().startsTrack()
+            && isOwnId
             && (intervalMillis > NEW_TRACK_REPETITION_MILLIS || !isReachable))
         || (isTrackNumber && followsWithdrawal(held, report))) {
       return new Verdict(Outcome.STARTS_TRACK, position);

@@ -43,7 +43,9 @@ public final class RequestFacts {
       Claim claim =
           Claim.createClaim(Field.LABEL, naming.label(), naming.origin().decidedAtMillis());
       return TrackFacts.NONE.withSources(
-          List.of(new SourceFacts(Scope.OWN, naming.source(), 0, List.of(claim))));
+          List.of(
+              new SourceFacts(
+                  Scope.ofSource(naming.source()), naming.source(), 0, List.of(claim))));
     }
     if (request instanceof Request.Amendment amendment) {
       return TrackFacts.NONE.withAmendments(
@@ -61,7 +63,7 @@ public final class RequestFacts {
       TrackFacts facts = restoration.facts();
       return facts != null ? facts : TrackFacts.deriveFacts(restoration.state(), settings);
     }
-    return ((Request.Facts) request).facts();
+    return request instanceof Request.Facts submitted ? submitted.facts() : TrackFacts.NONE;
   }
 
   /** An alert claims no type, and is no report that keeps its track live. */
@@ -121,7 +123,7 @@ public final class RequestFacts {
 
     return new Event(
         new Event.Key(
-            Scope.OWN,
+            Scope.ofSource(alert.source()),
             Event.Type.ALERT,
             AlertKind.fromCotType(cotType),
             statedAtMillis,
@@ -183,10 +185,13 @@ public final class RequestFacts {
   private static TrackFacts createWithdrawalFacts(Request.Withdrawal withdrawal) {
     long timeMillis = dateWithdrawal(withdrawal);
     boolean isByOperator = withdrawal.source().isEmpty();
+    Scope scope = Scope.ofSource(withdrawal.source());
+    Origin origin = new Origin(Scope.getSourceName(withdrawal.source()), timeMillis);
     TrackFacts facts =
-        withdrawal.drops()
-            ? createDropFacts(isByOperator, timeMillis, new Origin(withdrawal.source(), timeMillis))
-            : TrackFacts.NONE;
+        TrackFacts.NONE.withDrops(
+            withdrawal.drops()
+                ? List.of(new Drop(scope, isByOperator, timeMillis, origin))
+                : List.of());
     if (withdrawal.drops() && isByOperator) {
       return facts;
     }
@@ -199,7 +204,7 @@ public final class RequestFacts {
     return facts.withEvents(
         List.of(
             new Event(
-                new Event.Key(Scope.OWN, type, withdrawal.alertKind(), withdrawal.timeMillis(), 0),
+                new Event.Key(scope, type, withdrawal.alertKind(), withdrawal.timeMillis(), 0),
                 List.of(withdrawal.source()),
                 createReceipts(withdrawal.receipt(), withdrawal.timeMillis()),
                 timeMillis,

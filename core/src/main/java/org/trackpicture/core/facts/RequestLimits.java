@@ -39,8 +39,7 @@ final class RequestLimits {
     if (held == null
         ? report == null && !createsTombstone(request)
         : held.dropped() && needsLiveTrack) {
-      return new Result.Refused(
-          RefusalReason.INVALID, "track_id " + request.trackId() + " does not exist");
+      return refuseUnknownTrack(request.trackId());
     }
     Result refusal = null;
     if (request instanceof Request.Dated dated) {
@@ -63,6 +62,10 @@ final class RequestLimits {
     return refusal != null || report == null
         ? refusal
         : checkReport(request, report, held, nowMillis);
+  }
+
+  static Result refuseUnknownTrack(String trackId) {
+    return new Result.Refused(RefusalReason.INVALID, "track_id " + trackId + " does not exist");
   }
 
   /** A feed's sender cannot learn of a refusal, and its reports can still wait at another post. */
@@ -148,6 +151,9 @@ final class RequestLimits {
           amendment.setsLabel() ? decisions.labelOrigin().decidedAtMillis() : 0);
     }
     TrackFacts facts = memberState.getFacts(held, precision);
+    if (request instanceof Request.Merge) {
+      return MergeRules.getOwnMerges(facts).mapToLong(merge -> merge.origin().decidedAtMillis());
+    }
     long afterDropMillis = facts.getDroppedAtMillis(Scope.OWN) + 1;
     long enteredAtMillis = facts.getLastReportMillis(TrackFacts.MANUAL_ENTRY);
     if (request instanceof Request.Naming naming) {

@@ -152,6 +152,7 @@ public final class Restorations {
         && contents.dropped()
         && contents.observation().equals(presentPosition.observation())
         && facts.amendments().equals(presentFacts.amendments())
+        && facts.merges().equals(presentFacts.merges())
         && contents.attributes().getDroppedAtMillis()
             == present.attributes().getDroppedAtMillis()) {
       contents = present;

@@ -59,6 +59,7 @@ public final class Sequencer {
   private final Admission admission;
   private final VersionWriter versions;
   private final TrackExpiry expiry;
+  private final MergeSequencer merges;
   private final Interval resendInterval = new Interval();
   private Iterator<ShardRecord> unsentRecords = Collections.emptyIterator();
   private boolean isResending;
@@ -83,6 +84,7 @@ public final class Sequencer {
     versions = new VersionWriter(settings, log, batch, quota, positionRules, echoes, ownerId);
     versions.setEpoch(epoch);
     expiry = new TrackExpiry(settings, log, batch, versions, quota);
+    merges = new MergeSequencer(settings, memberState, batch, admission, positionRules, versions);
   }
 
   public void setEpoch(int newEpoch) {
@@ -146,16 +148,29 @@ public final class Sequencer {
   }
 
   private Result sequenceFacts(Request request, @Nullable TrackState held, long nowMillis) {
+    boolean isMerge = request instanceof Request.Merge || request instanceof Request.MergeStep;
     Request.Report report = admission.findReport(request, nowMillis);
+    Result redirection = isMerge ? null : MergeRules.checkRoute(request, held);
+    // The reuse of an alias's id ends its merge.
+    if (redirection != null
+        && (held == null || report == null || !report.quality().startsTrack())) {
+      return redirection;
+    }
     Result refusal = limits.checkRequest(request, report, held, nowMillis);
     if (refusal != null) {
       return refusal;
+    }
+    if (isMerge) {
+      return merges.sequenceRequest(request, Objects.requireNonNull(held), nowMillis);
     }
     Verdict verdict =
         report == null
             ? Verdict.KEEPS
             : positionRules.judgePosition(
                 held, report, getEnteredAtMillis(request), () -> computeNextDomain(request, held));
+    if (redirection != null && verdict.outcome() != Outcome.STARTS_TRACK) {
+      return redirection;
+    }
     if (held != null && report != null) {
       Position position = verdict.position();
       if (verdict.outcome() == Outcome.MOVES
@@ -174,6 +189,7 @@ public final class Sequencer {
               || (request instanceof Request.Facts submitted
                   && !submitted.facts().events().isEmpty());
       if (verdict.outcome() == Outcome.IMPLAUSIBLE && !hasEvent) {
+        merges.onImplausibleReport(held, report.source());
         return refuseAsImplausible(held, report.observation());
       }
     }
@@ -265,23 +281,9 @@ public final class Sequencer {
             : request instanceof Request.ManualEntry
                 || memberState.getCollectedIds().findTimeMillis(request.trackId()) != 0;
     if (isRevived && view.isLive()) {
-      contents =
-          contents.withAttributes(
-              contents
-                  .attributes()
-                  .withLineage(
-                      contents.attributes().lineage().withRevivedAt(getRevivalMillis(facts))));
+      contents = TrackVersions.markRevival(contents, facts);
     }
     return versions.writeFacts(held, contents, facts, nowMillis);
-  }
-
-  private static long getRevivalMillis(TrackFacts facts) {
-    return facts.events().stream()
-        .filter(Event::isAlert)
-        .mapToLong(alert -> alert.receipts().getLastMillis())
-        .reduce(
-            Math.max(facts.getLastReportMillis(), facts.getDroppedAtMillis(Scope.OWN) + 1),
-            Math::max);
   }
 
   /**
@@ -350,15 +352,7 @@ public final class Sequencer {
                   .withExpiredAt(Math.max(nowMillis, held.attributes().expiredAtMillis() + 1)));
     }
     if (held.dropped() && !contents.dropped()) {
-      contents =
-          contents.withAttributes(
-              contents
-                  .attributes()
-                  .withLineage(
-                      contents
-                          .attributes()
-                          .lineage()
-                          .withRevivedAt(getRevivalMillis(joined.facts()))));
+      contents = TrackVersions.markRevival(contents, joined.facts());
     }
     batch.setFacts(contents, joined.facts());
     batch.addBarrier();

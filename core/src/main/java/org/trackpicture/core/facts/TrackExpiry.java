@@ -58,10 +58,20 @@ final class TrackExpiry {
                 .withAttributes(track.attributes().withExpiredAt(expiredAtMillis))
                 .withDropped(true));
       } else {
-        versions.showFacts(track, track, getFacts(track).expireAlerts(expiryTime.getMillis(track)));
+        long timeMillis = expiryTime.getMillis(track);
+        TrackFacts facts =
+            getFacts(track).expireAlerts(timeMillis).joinFacts(expireMerges(track, timeMillis));
+        versions.showFacts(track, track, FactLimits.limitFacts(facts, settings));
       }
     }
     return dueTracks.size() < MAX_TRACKS_PER_CALL;
+  }
+
+  private TrackFacts expireMerges(TrackState track, long timeMillis) {
+    return track.attributes().getMerges().isEmpty()
+        ? TrackFacts.NONE
+        : MergeRules.expireMerges(
+            getFacts(track), timeMillis - settings.getLifetimeMillis(track.attributes()));
   }
 
   private TrackFacts getFacts(TrackState track) {
@@ -80,6 +90,7 @@ final class TrackExpiry {
               && !expiryTime.equals(ExpiryTime.UNVERIFIED));
     }
     return settings.isExpired(state, expiryMillis)
+        || !expireMerges(state, expiryMillis).merges().isEmpty()
         || (state.attributes().isAlert()
             && state.attributes().alerts().stream()
                 .anyMatch(alert -> alert.validUntilMillis() < expiryMillis));

@@ -23,9 +23,10 @@ public record TrackFacts(
     List<SourceFacts> sources,
     List<Amendments> amendments,
     List<Drop> drops,
-    List<Event> events) {
+    List<Event> events,
+    List<MergeState> merges) {
   public static final TrackFacts NONE =
-      new TrackFacts(null, List.of(), List.of(), List.of(), List.of());
+      new TrackFacts(null, List.of(), List.of(), List.of(), List.of(), List.of());
 
   /** The source of all manual entries, so that each operator can correct another's. */
   public static final String MANUAL_ENTRY = "manual entry";
@@ -43,7 +44,8 @@ public record TrackFacts(
         joinLists(sources, other.sources, SourceFacts.KEY_ORDER, SourceFacts::joinSource),
         joinLists(amendments, other.amendments, Amendments.KEY_ORDER, Amendments::joinAmendments),
         joinLists(drops, other.drops, Drop.KEY_ORDER, Drop::joinDrop),
-        joinLists(events, other.events, Event.KEY_ORDER, Event::joinEvent));
+        joinLists(events, other.events, Event.KEY_ORDER, Event::joinEvent),
+        joinLists(merges, other.merges, MergeState.KEY_ORDER, MergeState::joinMerge));
   }
 
   /**
@@ -69,11 +71,10 @@ public record TrackFacts(
     return List.copyOf(joined);
   }
 
-  /** Returns the facts of {@code source} about this id. */
   public @Nullable SourceFacts findSource(String source) {
     for (int index = 0; index < sources.size(); index++) {
       SourceFacts facts = sources.get(index);
-      if (facts.source().equals(source) && facts.scope().trackId().isEmpty()) {
+      if (facts.source().equals(source)) {
         return facts;
       }
     }
@@ -111,6 +112,9 @@ public record TrackFacts(
 
   /** Returns the time up to which the reports and claims of {@code scope} are dropped, or 0. */
   public long getDroppedAtMillis(Scope scope) {
+    if (!merges.isEmpty() && !MergedFacts.isMerged(this, scope.trackId())) {
+      return getLastActiveMillis();
+    }
     long timeMillis = 0;
     for (int index = 0; index < drops.size(); index++) {
       Drop drop = drops.get(index);
@@ -182,23 +186,27 @@ public record TrackFacts(
   }
 
   public TrackFacts withPosition(@Nullable Position newPosition) {
-    return new TrackFacts(newPosition, sources, amendments, drops, events);
+    return new TrackFacts(newPosition, sources, amendments, drops, events, merges);
   }
 
   public TrackFacts withSources(List<SourceFacts> newSources) {
-    return new TrackFacts(position, newSources, amendments, drops, events);
+    return new TrackFacts(position, newSources, amendments, drops, events, merges);
   }
 
   public TrackFacts withAmendments(List<Amendments> newAmendments) {
-    return new TrackFacts(position, sources, newAmendments, drops, events);
+    return new TrackFacts(position, sources, newAmendments, drops, events, merges);
   }
 
   public TrackFacts withDrops(List<Drop> newDrops) {
-    return new TrackFacts(position, sources, amendments, newDrops, events);
+    return new TrackFacts(position, sources, amendments, newDrops, events, merges);
   }
 
   public TrackFacts withEvents(List<Event> newEvents) {
-    return new TrackFacts(position, sources, amendments, drops, newEvents);
+    return new TrackFacts(position, sources, amendments, drops, newEvents, merges);
+  }
+
+  public TrackFacts withMerges(List<MergeState> newMerges) {
+    return new TrackFacts(position, sources, amendments, drops, events, newMerges);
   }
 
   public void writeTo(ByteWriter writer) {

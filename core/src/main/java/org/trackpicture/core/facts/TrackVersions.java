@@ -55,6 +55,7 @@ public final class TrackVersions {
     boolean keepsFacts =
         held != null
             && view.equals(before.view())
+            && facts.merges().equals(before.getMerges())
             && (position.enteredAtMillis() == 0
                 || position.enteredAtMillis() == before.lineage().enteredAtMillis())
             && (view.isLive() || facts.getDroppedAtMillis(Scope.OWN) == before.getDroppedAtMillis())
@@ -66,6 +67,20 @@ public final class TrackVersions {
     return keepsFacts
         ? contents
         : contents.withAttributes(attributes.withFacts(selectCarriedFacts(facts, view, settings)));
+  }
+
+  /** Returns {@code contents} with a time of revival that follows each drop and observation. */
+  static TrackState markRevival(TrackState contents, TrackFacts facts) {
+    long timeMillis =
+        facts.events().stream()
+            .filter(Event::isAlert)
+            .mapToLong(alert -> alert.receipts().getLastMillis())
+            .reduce(
+                Math.max(facts.getLastReportMillis(), facts.getDroppedAtMillis(Scope.OWN) + 1),
+                Math::max);
+    Attributes attributes = contents.attributes();
+    return contents.withAttributes(
+        attributes.withLineage(attributes.lineage().withRevivedAt(timeMillis)));
   }
 
   /**

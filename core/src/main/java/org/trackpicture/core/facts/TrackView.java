@@ -39,7 +39,8 @@ public record TrackView(
       isReported |= source.lastReportAtMillis() > droppedAtMillis;
       isDescribed |= source.getLastActiveMillis() > droppedAtMillis;
     }
-    boolean isLive = isReported || !alerts.isEmpty();
+    boolean isAlias = MergedFacts.findPrimaryId(facts) != null;
+    boolean isLive = (isReported || !alerts.isEmpty()) && !isAlias;
     // A tombstone keeps its last values, and so does a slow clock's alert that follows a drop.
     ClaimSelector selector =
         new ClaimSelector(facts, settings.getSupportTimeoutMillis(), !isDescribed);
@@ -49,7 +50,7 @@ public record TrackView(
         isLive && alerts.isEmpty() && alertOrder != null && hasStaleMark(facts, alertOrder),
         selector.getValues(),
         selector.getConflicts(),
-        isLive ? decisions : decisions.withDropOrigin(findDropOrigin(facts)),
+        isLive || isAlias ? decisions : decisions.withDropOrigin(findDropOrigin(facts)),
         alerts);
   }
 
@@ -72,8 +73,17 @@ public record TrackView(
     Decisions local = Decisions.NONE;
     Decisions federated = Decisions.NONE;
     for (Amendments amendments : facts.amendments()) {
-      if (amendments.scope().cluster().isEmpty()) {
-        local = local.mergeAmendments(amendments.decisions());
+      if (!facts.merges().isEmpty() && !MergedFacts.isMerged(facts, amendments.scope().trackId())) {
+        continue;
+      }
+      if (amendments.scope().equals(Scope.OWN)) {
+        local = amendments.decisions();
+      } else if (!amendments.scope().isFederated()) {
+        // The end of an earlier object with one id clears nothing of another id.
+        local =
+            local
+                .removeOwnersClearing()
+                .mergeAmendments(amendments.decisions().removeOwnersClearing());
       } else if (!FederatedFacts.isRetracted(facts, amendments.scope())) {
         federated = federated.mergeAmendments(amendments.decisions());
       }

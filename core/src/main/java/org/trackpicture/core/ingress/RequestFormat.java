@@ -1,5 +1,6 @@
 package org.trackpicture.core.ingress;
 
+import java.util.List;
 import java.util.Set;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Affiliation;
@@ -22,6 +23,8 @@ final class RequestFormat {
   private static final int RESTORATION = NAMING + 4;
   private static final int MANUAL_ENTRY = NAMING + 5;
   private static final int FACTS = NAMING + 6;
+  private static final int MERGE = NAMING + 7;
+  private static final int MERGE_STEP = NAMING + 8;
 
   private final ReportFormat reportFormat;
 
@@ -62,6 +65,14 @@ final class RequestFormat {
     } else if (request instanceof Request.Facts submitted) {
       submitted.facts().writeTo(writer.writeByte(FACTS).writeString(submitted.trackId()));
       writer.writeBoolean(submitted.canBeEcho());
+    } else if (request instanceof Request.Merge merge) {
+      writeDecision(merge, writer.writeByte(MERGE));
+      merge.aliasFacts().writeTo(writer.writeString(merge.otherId()));
+    } else if (request instanceof Request.MergeStep step) {
+      TrackFacts.NONE
+          .withMerges(List.of(step.merge()))
+          .writeTo(writer.writeByte(MERGE_STEP).writeString(step.trackId()));
+      step.facts().writeTo(writer);
     } else {
       Request.Restoration restoration = (Request.Restoration) request;
       restoration.state().writeTo(writer.writeByte(RESTORATION));
@@ -132,6 +143,21 @@ final class RequestFormat {
               reader.readNullable(TrackFacts::readFrom));
       case FACTS ->
           new Request.Facts(reader.readString(), TrackFacts.readFrom(reader), reader.readBoolean());
+      case MERGE ->
+          new Request.Merge(
+              reader.readString(),
+              reader.readUnsigned(),
+              Origin.readFrom(reader),
+              reader.readUnsigned(),
+              reader.readString(),
+              TrackFacts.readFrom(reader));
+      case MERGE_STEP ->
+          new Request.MergeStep(
+              reader.readString(),
+              TrackFacts.readFrom(reader).merges().stream()
+                  .findFirst()
+                  .orElseThrow(() -> new MalformedDataException("a step has no merge")),
+              TrackFacts.readFrom(reader));
       default -> throw new MalformedDataException("header " + header + " is no kind of request");
     };
   }

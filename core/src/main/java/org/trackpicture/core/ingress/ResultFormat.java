@@ -1,6 +1,7 @@
 package org.trackpicture.core.ingress;
 
 import java.util.Arrays;
+import java.util.List;
 import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Result;
@@ -126,7 +127,7 @@ final class ResultFormat {
     writer
         .writeUnsigned(((detail.template().ordinal() + 1) << KIND_BITS) | REFUSED)
         .writeEnum(refused.reason());
-    if (detail.template() == RefusalDetail.Template.TEXT) {
+    if (detail.template().hasText()) {
       writer.writeString(detail.text());
     }
     for (int index = 0; index < detail.template().valueCount; index++) {
@@ -144,8 +145,9 @@ final class ResultFormat {
     long[] values = new long[template.valueCount];
     Arrays.setAll(values, index -> getPreviousValue(template, index) + reader.readSigned());
     previous =
-        template == RefusalDetail.Template.TEXT
-            ? new Result.Refused(reason, reader.readString())
+        template.hasText()
+            ? new Result.Refused(
+                reason, new RefusalDetail(template, List.of(), reader.readString()))
             : template.createRefusal(reason, values);
     return previous;
   }

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
@@ -33,6 +34,9 @@ import org.trackpicture.core.ingress.Ingress;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.LinkLayer;
 import org.trackpicture.core.link.LinkListener;
+import org.trackpicture.core.merge.AliasRouter;
+import org.trackpicture.core.merge.MergeCoordinator;
+import org.trackpicture.core.merge.MergeIndex;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.Ownership;
@@ -64,6 +68,8 @@ public final class Post {
   private final Membership membership;
   private final Consensus consensus;
   private final Ingress ingress;
+  private final AliasRouter aliasRouter;
+  private final MergeCoordinator mergeCoordinator;
   private final Dissemination dissemination;
   private final PictureInbox pictureInbox;
   private final Ownership ownership;
@@ -130,6 +136,11 @@ public final class Post {
             .createConsensus(grants, this::onDecision, this::onAcceptance);
     consensus.setRosterConflictListener(host.listener()::onConflictingRoster);
     ingress = new Ingress(clock, random, settings, links, messenger, localPost, membership);
+    MergeIndex mergeIndex = new MergeIndex(clock, host.listener(), this::findTrack);
+    aliasRouter = new AliasRouter(clock, settings, mergeIndex, ingress);
+    mergeCoordinator =
+        new MergeCoordinator(
+            settings, membership, mergeIndex, ingress, shard -> getSequencingEpoch(shard) != 0);
     dissemination =
         new Dissemination(
             clock,
@@ -139,7 +150,7 @@ public final class Post {
             settings,
             membership,
             links,
-            host.listener(),
+            mergeIndex,
             this::resubmitRequest,
             getPictureRecords(storedRecords));
     dissemination.setFailoverListener(consensus::prepareStandbyReplacement);
@@ -272,6 +283,7 @@ public final class Post {
       recordLog.probeSlowDisk();
       writeCheckpointIfDue();
     }
+    mergeCoordinator.runDueTasks(nowMillis);
     ingress.runDueTasks();
     unsavedFacts.runDueTasks();
     messenger.dispatchLocalMessages();
@@ -309,19 +321,12 @@ public final class Post {
       long elapsedMillis,
       List<Request> requests,
       Consumer<List<Result>> onResults) {
-    ingress.submitRequests(
-        clientId,
-        Ingress.TIMEOUT_MILLIS - elapsedMillis,
-        requests.stream().map(this::addShownAlerts).toList(),
-        onResults);
+    aliasRouter.submitRequests(
+        clientId, Ingress.TIMEOUT_MILLIS - elapsedMillis, requests, onResults);
   }
 
-  private Request addShownAlerts(Request request) {
-    if (!(request instanceof Request.Drop drop)) {
-      return request;
-    }
-    TrackState shown = dissemination.findTrack(drop.trackId());
-    return shown == null ? drop : drop.addShownAlerts(shown.attributes().alerts());
+  private @Nullable TrackState findTrack(String trackId) {
+    return dissemination.findTrack(trackId);
   }
 
   /**

@@ -5,6 +5,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.Claim;
 import org.trackpicture.core.facts.Event;
+import org.trackpicture.core.facts.MergeState;
+import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.facts.StoredFacts;
@@ -54,6 +56,11 @@ public record Attributes(
   /** Returns the sensors' values, with null for an unknown one. */
   public Description values() {
     return view.values();
+  }
+
+  /** Returns the reporting source as clients know it. */
+  public String getSourceName() {
+    return Scope.getSourceName(source);
   }
 
   public Domain domain() {
@@ -176,7 +183,7 @@ public record Attributes(
           && (field == Field.COT_TYPE
               ? CotAtoms.includesPlatform(cotType(), (String) claim.value())
               : claim.value().equals(shown))) {
-        senior = candidate.source();
+        senior = Scope.getSourceName(candidate.source());
         firstKnownAtMillis = claim.firstKnownAtMillis();
       }
     }
@@ -225,6 +232,20 @@ public record Attributes(
   /** Returns the time of the latest drop that this version knows, or 0. */
   public long getDroppedAtMillis() {
     return facts.facts().getDroppedAtMillis(Scope.OWN);
+  }
+
+  public List<MergeState> getMerges() {
+    return facts.facts().merges();
+  }
+
+  /** Returns the sorted ids of this track's aliases. */
+  public List<String> getMergedIds() {
+    return MergedFacts.getMergedIds(facts.facts());
+  }
+
+  /** Returns the id into which this one is merged, or null unless this is an alias's tombstone. */
+  public @Nullable String findPrimaryId() {
+    return MergedFacts.findPrimaryId(facts.facts());
   }
 
   public Accuracy getAccuracy() {

@@ -41,7 +41,11 @@ public record RefusalDetail(Template template, List<Long> values, String text) {
         2, "observed_at %1$d (%3$s) is not after the end of an earlier track at cluster time %2$d"),
     LOST_KEYS(
         1,
-        "a recovery lost idempotency keys up to %2$s, so the request can be a repetition; send it with Trackpicture-Decided-At, or without a key");
+        "a recovery lost idempotency keys up to %2$s, so the request can be a repetition; send it with Trackpicture-Decided-At, or without a key"),
+    /**
+     * The text is the id that takes the request, or empty for the id that its client has stated.
+     */
+    REDIRECTION(0, "the track_id is being merged or separated");
 
     public final int valueCount;
     private final String format;
@@ -54,6 +58,10 @@ public record RefusalDetail(Template template, List<Long> values, String text) {
     public Result.Refused createRefusal(RefusalReason reason, long... values) {
       return new Result.Refused(
           reason, new RefusalDetail(this, Arrays.stream(values).boxed().toList(), ""));
+    }
+
+    public boolean hasText() {
+      return this == TEXT || this == REDIRECTION;
     }
 
     public boolean isTrackLimit() {

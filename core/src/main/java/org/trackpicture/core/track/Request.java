@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.TrackFacts;
 
 /** A validated change that a client submits. A {@code source} names a sensor. */
@@ -274,6 +275,54 @@ public sealed interface Request {
       alerts.forEach(alert -> kinds.add(alert.kind()));
       return new Drop(
           trackId, operationId, origin, uncertaintyMillis, Collections.unmodifiableSet(kinds));
+    }
+  }
+
+  /**
+   * Merges two tracks, of which {@code trackId} becomes the one with the greater id. With an empty
+   * {@code otherId} it separates that alias again.
+   *
+   * @param origin without an operator for an automatic merge
+   * @param aliasFacts in a separation, what the operator's post showed for the alias
+   */
+  record Merge(
+      String trackId,
+      long operationId,
+      Origin origin,
+      long uncertaintyMillis,
+      String otherId,
+      TrackFacts aliasFacts)
+      implements Decision {
+    public Merge {
+      if (trackId.compareTo(otherId) < 0) {
+        String aliasId = otherId;
+        otherId = trackId;
+        trackId = aliasId;
+      }
+    }
+
+    public Merge(
+        String trackId, long operationId, Origin origin, long uncertaintyMillis, String otherId) {
+      this(trackId, operationId, origin, uncertaintyMillis, otherId, TrackFacts.NONE);
+    }
+
+    public static Merge createAutomatic(String trackId, String otherId, long clusterTimeMillis) {
+      return new Merge(trackId, NO_OPERATION_ID, new Origin("", clusterTimeMillis), 0, otherId);
+    }
+
+    public boolean isAutomatic() {
+      return origin.operator().isEmpty();
+    }
+
+    public boolean separates() {
+      return otherId.isEmpty();
+    }
+  }
+
+  /** Advances a track's copy of {@code merge}, with the {@code facts} that move in that phase. */
+  record MergeStep(String trackId, MergeState merge, TrackFacts facts) implements Request {
+    public TrackFacts getAllFacts() {
+      return facts.joinFacts(TrackFacts.NONE.withMerges(List.of(merge)));
     }
   }
 

@@ -1,12 +1,24 @@
 package org.trackpicture.core.track;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to one {@link Request}. */
 public sealed interface Result {
   /** Returns the time of the first attempt if the request has repeated its key, or 0. */
   default long firstDecidedAtMillis() {
     return 0;
+  }
+
+  /**
+   * Returns the track that has taken a request for its alias and has the version, or an empty text.
+   */
+  default String primaryId() {
+    return "";
+  }
+
+  default Result withPrimaryId(String trackId) {
+    return this;
   }
 
   /**
@@ -21,8 +33,19 @@ public sealed interface Result {
       int ownerId,
       long savedAtMillis,
       boolean omitsPosition,
-      long firstDecidedAtMillis)
+      long firstDecidedAtMillis,
+      String primaryId)
       implements Result {
+    public Saved(
+        long version,
+        int epoch,
+        int ownerId,
+        long savedAtMillis,
+        boolean omitsPosition,
+        long firstDecidedAtMillis) {
+      this(version, epoch, ownerId, savedAtMillis, omitsPosition, firstDecidedAtMillis, "");
+    }
+
     public Saved(long version, int epoch, int ownerId, long savedAtMillis, boolean omitsPosition) {
       this(version, epoch, ownerId, savedAtMillis, omitsPosition, 0);
     }
@@ -36,6 +59,12 @@ public sealed interface Result {
           version, epoch, ownerId, newSavedAtMillis, omitsPosition, firstDecidedAtMillis);
     }
 
+    @Override
+    public Saved withPrimaryId(String trackId) {
+      return new Saved(
+          version, epoch, ownerId, savedAtMillis, omitsPosition, firstDecidedAtMillis, trackId);
+    }
+
     public Saved withoutPosition() {
       return new Saved(version, epoch, ownerId, savedAtMillis, true, firstDecidedAtMillis);
     }
@@ -46,10 +75,20 @@ public sealed interface Result {
    *
    * @param firstDecidedAtMillis as in {@link Saved}
    */
-  record Superseded(long version, int epoch, int ownerId, long firstDecidedAtMillis)
+  record Superseded(
+      long version, int epoch, int ownerId, long firstDecidedAtMillis, String primaryId)
       implements Result {
+    public Superseded(long version, int epoch, int ownerId, long firstDecidedAtMillis) {
+      this(version, epoch, ownerId, firstDecidedAtMillis, "");
+    }
+
     public Superseded(long version, int epoch, int ownerId) {
       this(version, epoch, ownerId, 0);
+    }
+
+    @Override
+    public Superseded withPrimaryId(String trackId) {
+      return new Superseded(version, epoch, ownerId, firstDecidedAtMillis, trackId);
     }
   }
 
@@ -57,6 +96,13 @@ public sealed interface Result {
   record Refused(RefusalReason reason, RefusalDetail explanation) implements Result {
     public Refused(RefusalReason reason, String detail) {
       this(reason, new RefusalDetail(RefusalDetail.Template.TEXT, List.of(), detail));
+    }
+
+    /** Returns the text of a {@link RefusalDetail.Template#REDIRECTION}, or null. */
+    public @Nullable String findRedirection() {
+      return explanation.template() == RefusalDetail.Template.REDIRECTION
+          ? explanation.text()
+          : null;
     }
 
     public String detail() {

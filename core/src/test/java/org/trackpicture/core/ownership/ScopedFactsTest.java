@@ -72,6 +72,7 @@ class ScopedFactsTest extends SequencedTrack {
         facts.drops().stream()
             .map(own -> new Drop(FEDERATE, own.isByOperator(), own.droppedAtMillis(), own.origin()))
             .toList(),
+        List.of(),
         List.of());
   }
 }

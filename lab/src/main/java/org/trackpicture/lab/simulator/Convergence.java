@@ -123,6 +123,8 @@ final class Convergence {
       Machine machine, Map<String, SavedHistory.Entry> newestEntries) {
     for (Map.Entry<String, SavedHistory.Entry> newest : newestEntries.entrySet()) {
       String trackId = newest.getKey();
+      // Their sensors keep reporting, and MergesConverge checks them.
+      if (cluster.history.mergeableIds.contains(trackId)) continue;
       SavedHistory.Entry saved = newest.getValue();
       TrackState shown = getLiveTrack(machine, trackId);
       TrackState reference = getLiveTrack(machines.get(0), trackId);

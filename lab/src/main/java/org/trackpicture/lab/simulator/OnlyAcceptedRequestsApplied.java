@@ -76,6 +76,7 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
 
   @Override
   public void onShown(SimulatedProcess process, @Nullable TrackState previous, TrackState track) {
+    if (history.mergeableIds.contains(track.id())) return;
     if (track.dropped()) {
       if (!history.canBeExpired(track.observation().time()))
         requireSubmitted(process, track, DROPPED);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ final class SavedHistory {
 
   /** A drop also applies to a report that another clock dates this much later. */
   private static final long DROP_TOLERANCE_MILLIS = 5000;
+
+  /** The ids of a {@link MergeWorkload}, whose tracks show the effects of other ids' requests. */
+  final Set<String> mergeableIds = new TreeSet<>();
 
   private final ClusterSettings settings;
   private final Scheduler scheduler;

@@ -26,6 +26,9 @@ public final class Simulation {
   /** One seed in this many also runs a cluster with {@link Workload#enableVariedQuality}. */
   private static final int VARIED_QUALITY_SEED_INTERVAL = 7;
 
+  /** One seed in this many also runs a cluster with a {@link MergeWorkload}. */
+  private static final int MERGE_SEED_INTERVAL = 6;
+
   /** One seed in this many has a {@link DoubleLoss}, if its cluster can tolerate one. */
   private static final int DOUBLE_LOSS_SEED_INTERVAL = 3;
 
@@ -83,6 +86,8 @@ public final class Simulation {
   /** The same in every phase, because peers notice a corrected clock only after a delay. */
   private final Machine wrongClockMachine;
 
+  private @Nullable MergeWorkload merges;
+
   private Simulation(
       ClusterLayout layout, RandomGenerator random, @Nullable Consumer<String> traceOutput) {
     this.random = random;
@@ -104,7 +109,19 @@ public final class Simulation {
               .runAfter(outcome);
     if (outcome.failure() == null && seed % VARIED_QUALITY_SEED_INTERVAL == 0)
       outcome = createWithVariedQuality(seed, traceOutput).runAfter(outcome);
+    if (outcome.failure() == null && seed % MERGE_SEED_INTERVAL == 0)
+      outcome =
+          createWithMerges(seed / MERGE_SEED_INTERVAL, traceOutput)
+              .runAfter(outcome, seed / MERGE_SEED_INTERVAL);
     return outcome;
+  }
+
+  static Simulation createWithMerges(long seed, @Nullable Consumer<String> traceOutput) {
+    RandomGenerator random = new SplittableRandom(-seed).split();
+    Simulation simulation =
+        new Simulation(ClusterLayout.generateLayout(random), random, traceOutput);
+    simulation.merges = new MergeWorkload(simulation.cluster, simulation.workload);
+    return simulation;
   }
 
   static Simulation createWithVariedQuality(long seed, @Nullable Consumer<String> traceOutput) {
@@ -116,14 +133,17 @@ public final class Simulation {
   }
 
   private Outcome runAfter(Outcome first) {
-    Outcome second = runToOutcome(first.seed());
-    return second.failure() != null
-        ? second
-        : new Outcome(
-            first.seed(),
-            first.simulatedMillis() + second.simulatedMillis(),
-            first.eventCount() + second.eventCount(),
-            null);
+    return runAfter(first, first.seed());
+  }
+
+  /** {@code phaseSeed} selects the optional phases. */
+  private Outcome runAfter(Outcome first, long phaseSeed) {
+    Outcome second = runToOutcome(phaseSeed);
+    return new Outcome(
+        first.seed(),
+        (second.failure() == null ? first.simulatedMillis() : 0) + second.simulatedMillis(),
+        first.eventCount() + second.eventCount(),
+        second.failure());
   }
 
   Outcome runToOutcome(long seed) {
@@ -300,5 +320,6 @@ public final class Simulation {
     }
     convergence.requireConvergence();
     administrator.recordConvergence(machines);
+    if (merges != null) merges.requireConvergence(machines);
   }
 }

@@ -42,6 +42,7 @@ final class Workload {
   private int runNumber;
   private int bulkTrackCount;
   private boolean variesQuality;
+  private boolean isRunning;
 
   Workload(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -50,6 +51,7 @@ final class Workload {
 
   /** Submits a small batch about every {@code meanIntervalMillis} until {@link #stopLoad}. */
   void startLoad(int meanIntervalMillis) {
+    isRunning = true;
     scheduleBatch(++runNumber, meanIntervalMillis);
   }
 
@@ -62,7 +64,12 @@ final class Workload {
     variesQuality = true;
   }
 
+  boolean isRunning() {
+    return isRunning;
+  }
+
   void stopLoad() {
+    isRunning = false;
     runNumber++;
   }
 

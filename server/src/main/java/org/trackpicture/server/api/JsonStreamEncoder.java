@@ -2,6 +2,7 @@ package org.trackpicture.server.api;
 
 import static org.trackpicture.server.fanout.OutputBuffer.encodeText;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.EncodingContext;
@@ -50,6 +51,8 @@ final class JsonStreamEncoder implements StreamEncoder {
       output
           .putBytes(TrackDetailsJson.DROPPED_AT)
           .putInteger(context.getDroppedAtMillis(step.track()));
+      String primaryId = Objects.requireNonNullElse(step.track().attributes().findPrimaryId(), "");
+      TrackDetailsJson.writeText(TrackDetailsJson.MERGED_INTO, primaryId, output);
     }
     if (step.track().isExpired()) {
       output.putBytes(EXPIRED);

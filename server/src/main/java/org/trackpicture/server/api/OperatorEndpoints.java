@@ -24,10 +24,12 @@ import org.trackpicture.server.outbox.Outbox;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.ReportFields;
 
-/** Operators' decisions: amendments, drops and manually entered tracks. Each is audited. */
+/** Operators' decisions: amendments, drops, merges and manually entered tracks. Each is audited. */
 final class OperatorEndpoints {
   /** A stalled disk must not delay a drop for longer. */
   private static final long OUTBOX_TIMEOUT_MILLIS = 500;
+
+  private static final String MERGE_PATH_PREFIX = "/v1/merges/";
 
   private final Precision precision;
   private final PostHandle post;
@@ -60,7 +62,14 @@ final class OperatorEndpoints {
             HttpMethod.DELETE,
             path,
             Permission.AMEND_TRACKS,
-            exchange -> submitDecision(exchange, "drop", "", Request.Drop::new)));
+            exchange -> submitDecision(exchange, "drop", "", Request.Drop::new)),
+        new Route(
+            HttpMethod.PUT, MERGE_PATH_PREFIX + "{id}", Permission.AMEND_TRACKS, this::mergeTracks),
+        new Route(
+            HttpMethod.DELETE,
+            MERGE_PATH_PREFIX + "{id}",
+            Permission.AMEND_TRACKS,
+            exchange -> submitMerge(exchange, getMergedId(exchange), "")));
   }
 
   static void checkAuditBudget(AuditLog auditLog, Credential caller) {
@@ -112,9 +121,43 @@ final class OperatorEndpoints {
                 precision));
   }
 
+  private static String getMergedId(Exchange exchange) {
+    return ReportFields.checkTrackId(exchange.getPath().substring(MERGE_PATH_PREFIX.length()));
+  }
+
+  private void mergeTracks(Exchange exchange) {
+    String trackId = getMergedId(exchange);
+    String otherId =
+        JsonBodies.findText(JsonBodies.parseObject(exchange.getBody(), List.of("with")), "with");
+    if (otherId == null || ReportFields.checkTrackId(otherId).equals(trackId)) {
+      throw ProblemException.createBadRequest(
+          "with must be the id of another track than " + trackId);
+    }
+    boolean isAlias = trackId.compareTo(otherId) > 0;
+    submitMerge(exchange, isAlias ? trackId : otherId, isAlias ? otherId : trackId);
+  }
+
+  /** An empty {@code primaryId} separates the alias. */
+  private void submitMerge(Exchange exchange, String aliasId, String primaryId) {
+    submitDecision(
+        exchange,
+        aliasId,
+        primaryId.isEmpty() ? "separate" : "merge",
+        formatValues(
+            JsonNodeFactory.instance
+                .objectNode()
+                .put("with", primaryId.isEmpty() ? null : primaryId)),
+        (trackId, operationId, origin, uncertaintyMillis) ->
+            new Request.Merge(trackId, operationId, origin, uncertaintyMillis, primaryId));
+  }
+
   private void submitDecision(
       Exchange exchange, String action, String values, RequestFactory factory) {
-    String trackId = PictureEndpoints.getTrackId(exchange);
+    submitDecision(exchange, PictureEndpoints.getTrackId(exchange), action, values, factory);
+  }
+
+  private void submitDecision(
+      Exchange exchange, String trackId, String action, String values, RequestFactory factory) {
     DecisionClock.Timing timing = DecisionClock.Timing.readFrom(exchange);
     Credential operator = exchange.getCredential();
     checkAuditBudget(auditLog, operator);

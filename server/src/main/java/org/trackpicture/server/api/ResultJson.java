@@ -68,6 +68,7 @@ final class ResultJson {
     } else {
       output.putBytes(UNKNOWN);
     }
+    TrackDetailsJson.writeText(TrackDetailsJson.MERGED_INTO, result.primaryId(), output);
   }
 
   static void writeDecisionTime(long decidedAtMillis, OutputBuffer output) {

@@ -3,6 +3,7 @@ package org.trackpicture.server.api;
 import static org.trackpicture.server.fanout.OutputBuffer.encodeText;
 
 import java.util.List;
+import java.util.Objects;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
@@ -41,6 +42,8 @@ final class TrackDetailsJson {
   private static final byte[] REPORTED_AFFILIATION = encodeText(",\"reported_affiliation\":");
   private static final byte[] REPORTED_LABEL = encodeText(",\"reported_label\":");
   private static final byte[] REVIVED_AT = encodeText(",\"revived_at\":");
+  private static final byte[] MERGED_IDS = encodeText(",\"merged_ids\":[");
+  static final byte[] MERGED_INTO = encodeText(",\"merged_into\":");
   static final byte[] DROPPED_AT = encodeText(",\"dropped_at\":");
   private static final byte[][] FIELD_KEYS =
       Field.ALL.stream()
@@ -78,7 +81,14 @@ final class TrackDetailsJson {
     writeConflicts(attributes.getShownConflicts(), output);
     writeTime(DROPPED_AT, attributes.getDroppedAtMillis(), output);
     writeTime(REVIVED_AT, attributes.revivedAtMillis(), output);
-    writeText(SOURCE, attributes.source(), output);
+    writeText(SOURCE, attributes.getSourceName(), output);
+    List<String> mergedIds = attributes.getMergedIds();
+    if (!mergedIds.isEmpty()) {
+      output.putBytes(MERGED_IDS);
+      mergedIds.forEach(id -> output.putJsonString(id).putByte(','));
+      output.setByte(output.getLength() - 1, ']');
+    }
+    writeText(MERGED_INTO, Objects.requireNonNullElse(attributes.findPrimaryId(), ""), output);
   }
 
   private static void writeAlerts(
@@ -190,7 +200,7 @@ final class TrackDetailsJson {
     }
   }
 
-  private static void writeText(byte[] key, String text, OutputBuffer output) {
+  static void writeText(byte[] key, String text, OutputBuffer output) {
     if (!text.isEmpty()) {
       output.putBytes(key).putJsonString(text);
     }

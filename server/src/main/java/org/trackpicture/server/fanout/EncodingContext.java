@@ -50,7 +50,9 @@ public record EncodingContext(
    */
   public long getDroppedAtMillis(TrackState tombstone) {
     long droppedAtMillis = tombstone.attributes().getDroppedAtMillis();
-    return droppedAtMillis == 0 || tombstone.isExpired()
+    return droppedAtMillis == 0
+            || tombstone.isExpired()
+            || tombstone.attributes().findPrimaryId() != null
         ? getObservedAtMillis(tombstone)
         : droppedAtMillis;
   }

@@ -216,8 +216,8 @@ public final class FanOut implements PictureListener, AutoCloseable {
   }
 
   private @Nullable TrackState findSavedState(String trackId) {
-    TrackState state = livePicture.findState(trackId);
-    return state == null ? storedPicture.findState(trackId) : state;
+    TrackState state = livePicture.findState(livePicture.resolveId(trackId));
+    return state == null ? storedPicture.findState(storedPicture.resolveId(trackId)) : state;
   }
 
   private void submitTask(Runnable task) {

@@ -24,6 +24,7 @@ import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.facts.TrackVersions;
+import org.trackpicture.core.merge.AliasRequests;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.track.AlertKind;
@@ -194,9 +195,10 @@ public final class LocalContacts {
     }
   }
 
-  private void applyRequest(Request request, Result result, EncodingContext context) {
+  private void applyRequest(Request submitted, Result result, EncodingContext context) {
+    TrackState saved = savedStateFinder.apply(submitted.trackId());
+    Request request = saved == null ? submitted : AliasRequests.moveRequest(submitted, saved.id());
     UnsavedFacts held = table.findFacts(request.trackId());
-    TrackState saved = savedStateFinder.apply(request.trackId());
     if (held == null
         ? !startsContact(request, result, saved, context)
         : !changesContact(request, saved)) {

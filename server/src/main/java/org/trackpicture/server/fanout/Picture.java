@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.agrona.collections.IntArrayList;
@@ -41,6 +43,7 @@ final class Picture {
   private final SlotIndex index = new SlotIndex(slot -> ids[slot]);
   private final IntArrayList freeSlots = new IntArrayList();
   private final Deque<Tombstone> tombstones = new ArrayDeque<>();
+  private final Map<String, String> primaryIdsByAlias = new HashMap<>();
   private final TrackExtents extents = new TrackExtents();
   private long[] rows = new long[0];
   private Attributes[] attributesBySlot = new Attributes[0];
@@ -164,9 +167,14 @@ final class Picture {
         getCategories(slot) == FilterColumns.NOT_LIVE);
   }
 
-  /** Returns null for an unknown or dropped track. */
+  /** Returns the id of the track that lists {@code trackId} as an alias, or else that id. */
+  String resolveId(String trackId) {
+    return primaryIdsByAlias.getOrDefault(trackId, trackId);
+  }
+
+  /** Returns the track or its primary, or null if that is unknown or dropped. */
   @Nullable TrackState findLiveTrack(String trackId) {
-    TrackState track = findState(trackId);
+    TrackState track = findState(resolveId(trackId));
     return track == null || track.dropped() ? null : track;
   }
 
@@ -199,7 +207,7 @@ final class Picture {
   }
 
   ShownAmendment getLastAmendment(String trackId) {
-    int slot = index.findSlot(trackId);
+    int slot = index.findSlot(resolveId(trackId));
     if (slot < 0) {
       return ShownAmendment.NONE;
     }
@@ -224,7 +232,7 @@ final class Picture {
         index.removeSlot(track.id(), tombstone.slot());
         ids[tombstone.slot()] = null;
         freeSlots.pushInt(tombstone.slot());
-        attributesBySlot[tombstone.slot()] = Attributes.NONE;
+        setAttributes(tombstone.slot(), track.id(), Attributes.NONE);
       }
     }
   }
@@ -268,8 +276,18 @@ final class Picture {
           track.attributes().getLastAmendment(), attributesBySlot[slot].getLastAmendment())) {
         amendmentNanosBySlot[slot] = nowNanos;
       }
-      attributesBySlot[slot] = track.attributes();
+      setAttributes(slot, track.id(), track.attributes());
     }
+  }
+
+  private void setAttributes(int slot, String trackId, Attributes attributes) {
+    attributesBySlot[slot]
+        .getMergedIds()
+        .forEach(aliasId -> primaryIdsByAlias.remove(aliasId, trackId));
+    if (attributes.findPrimaryId() == null) {
+      attributes.getMergedIds().forEach(aliasId -> primaryIdsByAlias.put(aliasId, trackId));
+    }
+    attributesBySlot[slot] = attributes;
   }
 
   private static long joinHalves(int highHalf, int lowHalf) {

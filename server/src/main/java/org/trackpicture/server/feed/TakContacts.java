@@ -152,7 +152,7 @@ final class TakContacts {
         new Attributes(
             view,
             attributes.quality(),
-            attributes.source(),
+            attributes.getSourceName(),
             attributes.facts(),
             attributes.lineage(),
             false),

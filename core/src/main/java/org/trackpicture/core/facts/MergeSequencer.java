@@ -1,0 +1,121 @@
+package org.trackpicture.core.facts;
+
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.PositionRules.Outcome;
+import org.trackpicture.core.facts.PositionRules.Verdict;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
+
+/** Gives each change of a merge a version, which carries all facts of its track. */
+final class MergeSequencer {
+  private final ClusterSettings settings;
+  private final MemberState memberState;
+  private final PendingBatch batch;
+  private final Admission admission;
+  private final PositionRules positionRules;
+  private final VersionWriter versions;
+
+  MergeSequencer(
+      ClusterSettings settings,
+      MemberState memberState,
+      PendingBatch batch,
+      Admission admission,
+      PositionRules positionRules,
+      VersionWriter versions) {
+    this.settings = settings;
+    this.memberState = memberState;
+    this.batch = batch;
+    this.admission = admission;
+    this.positionRules = positionRules;
+    this.versions = versions;
+  }
+
+  /** {@code request} is a {@link Request.Merge} or a {@link Request.MergeStep}. */
+  Result sequenceRequest(Request request, TrackState held, long nowMillis) {
+    TrackFacts facts = memberState.getFacts(held, settings.precision());
+    Result result =
+        request instanceof Request.Merge decision
+            ? sequenceDecision(decision, held, facts, nowMillis)
+            : sequenceStep((Request.MergeStep) request, held, facts, nowMillis);
+    if (result instanceof Result.Saved saved && saved.version() > held.version()) {
+      batch.addEffect(request, saved.version());
+    }
+    return result;
+  }
+
+  private Result sequenceDecision(
+      Request.Merge request, TrackState held, TrackFacts facts, long nowMillis) {
+    if (MergeRules.isInForce(request, facts)) {
+      return new Result.Saved(held.version(), held.epoch(), held.ownerId(), 0);
+    }
+    Result refusal = MergeRules.checkDecision(request, held, facts);
+    if (refusal != null) {
+      return refusal;
+    }
+    MergeState merge = MergeRules.decideMerge(request, facts, nowMillis);
+    if (merge == null) {
+      return VersionWriter.createSuperseded(held);
+    }
+    TrackFacts added =
+        held.attributes().findPrimaryId() == null ? TrackFacts.NONE : request.aliasFacts();
+    return joinStep(new Request.MergeStep(held.id(), merge, added), held, facts, nowMillis);
+  }
+
+  private Result sequenceStep(
+      Request.MergeStep step, TrackState held, TrackFacts facts, long nowMillis) {
+    MergeState copy = MergedFacts.findCopy(facts, step.merge());
+    boolean isAtAlias = step.merge().aliasId().isEmpty();
+    boolean isRenewal =
+        isAtAlias
+            && held.attributes().findPrimaryId() != null
+            && settings.getLastExpiryMillis(held) < nowMillis;
+    if (copy == null ? isAtAlias : copy.includesMerge(step.merge()) && !isRenewal) {
+      return VersionWriter.createSuperseded(held);
+    }
+    Result refusal = isAtAlias ? null : MergeRules.checkTransfer(step, held, facts, settings);
+    return refusal != null ? refusal : joinStep(step, held, facts, nowMillis);
+  }
+
+  private Result joinStep(
+      Request.MergeStep step, TrackState held, TrackFacts heldFacts, long nowMillis) {
+    Request.Report report =
+        admission.findReport(new Request.Facts(held.id(), step.facts()), nowMillis);
+    Verdict verdict =
+        report == null
+            ? Verdict.KEEPS
+            : positionRules.judgePosition(held, report, 0, () -> Domain.UNKNOWN);
+    TrackFacts added =
+        step.getAllFacts()
+            .withPosition(verdict.outcome() == Outcome.MOVES ? verdict.position() : null);
+    TrackFacts facts = FactLimits.limitFacts(heldFacts.joinFacts(added), settings);
+    TrackState contents =
+        TrackVersions.createContents(
+            held.id(), held, facts, TrackView.computeView(facts, settings), settings);
+    if (contents.attributes().findPrimaryId() != null) {
+      // The tombstone of an alias lasts for as long as its owner renews it.
+      contents =
+          contents.withAttributes(
+              contents.attributes().withEarlierExpiry(nowMillis + settings.expiryMillis()));
+    } else if (held.dropped() && !contents.dropped()) {
+      contents =
+          settings.isExpired(contents, nowMillis)
+              ? contents.withDropped(true)
+              : TrackVersions.markRevival(contents, facts);
+    }
+    return versions.writeFacts(held, contents, facts, nowMillis);
+  }
+
+  /** A false automatic merge would hide one of its objects, whose reports are refused. */
+  void onImplausibleReport(TrackState held, String source) {
+    if (held.attributes().getMerges().isEmpty()) {
+      return;
+    }
+    TrackFacts facts = memberState.getFacts(held, settings.precision());
+    TrackFacts ending = MergeRules.endContradictedMerge(facts, source, held.attributes().source());
+    if (!ending.merges().isEmpty()) {
+      versions.showFacts(held, held, facts.joinFacts(ending));
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package org.trackpicture.core.facts;
+
+import java.util.Comparator;
+import org.trackpicture.core.track.Origin;
+
+/**
+ * The state of the merge of one id into a smaller one. The alias and its primary each hold a copy,
+ * in which their own id is empty. The owner of the alias starts each merge.
+ *
+ * @param startedAtMillis rises with each new merge of the two ids
+ * @param origin the latest decision of an operator, or {@link Origin#NONE} for an automatic merge
+ * @param isSeparatedByOperator whether an operator has ended it, so that no automatic one follows
+ */
+public record MergeState(
+    String aliasId,
+    String primaryId,
+    long startedAtMillis,
+    Phase phase,
+    Origin origin,
+    boolean isSeparatedByOperator) {
+  static final Comparator<MergeState> KEY_ORDER =
+      Comparator.comparing(MergeState::aliasId).thenComparing(MergeState::primaryId);
+
+  /** A merge only advances. Ordinals are part of the disk and wire formats. */
+  public enum Phase {
+    /** The alias is shown and takes its requests, until the primary has accepted it. */
+    MERGING,
+    /** The alias is a tombstone, and the primary takes its requests. */
+    MERGED,
+    /** The alias takes its requests again, and the primary keeps its facts until it has them. */
+    SEPARATING,
+    SEPARATED
+  }
+
+  public boolean isActive() {
+    return phase.compareTo(Phase.MERGED) <= 0;
+  }
+
+  boolean isAutomatic() {
+    return origin.equals(Origin.NONE);
+  }
+
+  /** Returns whether joining {@code other}, a copy of the same merge, would change nothing. */
+  public boolean includesMerge(MergeState other) {
+    return joinMerge(other).equals(this);
+  }
+
+  MergeState joinMerge(MergeState other) {
+    if (startedAtMillis != other.startedAtMillis) {
+      return startedAtMillis > other.startedAtMillis ? this : other;
+    }
+    return new MergeState(
+        aliasId,
+        primaryId,
+        startedAtMillis,
+        phase.compareTo(other.phase) >= 0 ? phase : other.phase,
+        origin.compareTo(other.origin) >= 0 ? origin : other.origin,
+        isSeparatedByOperator || other.isSeparatedByOperator);
+  }
+
+  public MergeState withPhase(Phase newPhase) {
+    return new MergeState(
+        aliasId, primaryId, startedAtMillis, newPhase, origin, isSeparatedByOperator);
+  }
+
+  /** Returns this copy of the track {@code fromId} as the track {@code toId} holds it. */
+  public MergeState moveMerge(String fromId, String toId) {
+    return new MergeState(
+        moveId(aliasId, fromId, toId),
+        moveId(primaryId, fromId, toId),
+        startedAtMillis,
+        phase,
+        origin,
+        isSeparatedByOperator);
+  }
+
+  static String moveId(String trackId, String fromId, String toId) {
+    String absoluteId = trackId.isEmpty() ? fromId : trackId;
+    return absoluteId.equals(toId) ? "" : absoluteId;
+  }
+}

@@ -1,0 +1,194 @@
+package org.trackpicture.core.facts;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.MergeState.Phase;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * Moves facts between an alias and its primary. Each keeps the id for which it was stated, so a
+ * merge can be undone. An alias can have aliases, which move with it.
+ */
+public final class MergedFacts {
+  private MergedFacts() {}
+
+  /** Returns the copy in {@code facts} of the merge with the ids of {@code merge}. */
+  public static @Nullable MergeState findCopy(TrackFacts facts, MergeState merge) {
+    return findMerge(facts, held -> MergeState.KEY_ORDER.compare(held, merge) == 0);
+  }
+
+  /** Returns the active merge of {@code aliasId}, which is empty for the track's own id. */
+  public static @Nullable MergeState findActiveMerge(TrackFacts facts, String aliasId) {
+    return findMerge(facts, merge -> merge.aliasId().equals(aliasId) && merge.isActive());
+  }
+
+  private static @Nullable MergeState findMerge(TrackFacts facts, Predicate<MergeState> filter) {
+    for (int index = 0; index < facts.merges().size(); index++) {
+      if (filter.test(facts.merges().get(index))) {
+        return facts.merges().get(index);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the id that takes the requests of this track, or null if it takes them itself. */
+  public static @Nullable String findPrimaryId(TrackFacts facts) {
+    MergeState merge = facts.merges().isEmpty() ? null : findActiveMerge(facts, "");
+    return merge != null && merge.phase() == Phase.MERGED ? merge.primaryId() : null;
+  }
+
+  /** Returns the sorted ids whose merge into this track is complete. */
+  public static List<String> getMergedIds(TrackFacts facts) {
+    return facts.merges().isEmpty()
+        ? List.of()
+        : facts.merges().stream()
+            .map(MergeState::aliasId)
+            .filter(id -> !id.isEmpty())
+            .filter(id -> leadsTo(facts, id, "", merge -> merge.phase() == Phase.MERGED))
+            .distinct()
+            .toList();
+  }
+
+  /** Returns whether the view counts what was stated for {@code trackId}. */
+  static boolean isMerged(TrackFacts facts, String trackId) {
+    return trackId.isEmpty() || leadsTo(facts, trackId, "", MergeState::isActive);
+  }
+
+  /** Each merge leads to a smaller id, so the recursion ends. */
+  private static boolean leadsTo(
+      TrackFacts facts, String trackId, String rootId, Predicate<MergeState> filter) {
+    if (trackId.equals(rootId) || trackId.isEmpty()) {
+      return trackId.equals(rootId);
+    }
+    for (MergeState merge : facts.merges()) {
+      if (merge.aliasId().equals(trackId)
+          && filter.test(merge)
+          && leadsTo(facts, merge.primaryId(), rootId, filter)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Removes what was stated for the ids whose separation is complete. */
+  static TrackFacts removeSeparated(TrackFacts facts) {
+    if (facts.merges().isEmpty()) {
+      return facts;
+    }
+    Predicate<String> isKept = id -> leadsTo(facts, id, "", MergedFacts::holdsFacts);
+    return selectFacts(
+        facts, isKept, merge -> merge.aliasId().isEmpty() || isKept.test(merge.primaryId()));
+  }
+
+  private static boolean holdsFacts(MergeState merge) {
+    return merge.phase() != Phase.SEPARATED;
+  }
+
+  /** Returns the step that gives {@code primaryId} the {@code merge} of {@code alias}. */
+  public static Request.MergeStep createTransfer(
+      TrackState alias, MergeState merge, String primaryId, ClusterSettings settings) {
+    TrackFacts facts = merge.isActive() ? TrackFacts.deriveFacts(alias, settings) : TrackFacts.NONE;
+    facts = selectFacts(facts, id -> true, held -> !held.aliasId().isEmpty());
+    return new Request.MergeStep(
+        primaryId, merge.moveMerge(alias.id(), primaryId), moveFacts(facts, alias.id(), primaryId));
+  }
+
+  /** Returns what {@code primary} holds for {@code aliasId}, as the facts of that id. */
+  public static TrackFacts extractAliasFacts(
+      TrackState primary, String aliasId, ClusterSettings settings) {
+    TrackFacts facts = TrackFacts.deriveFacts(primary, settings);
+    MergeState merge = findMerge(facts, held -> held.aliasId().equals(aliasId) && holdsFacts(held));
+    if (merge == null) {
+      return TrackFacts.NONE;
+    }
+    Predicate<String> isOfAlias = id -> leadsTo(facts, id, aliasId, MergedFacts::holdsFacts);
+    // A removal of the merged track has applied to the alias too.
+    TrackFacts selected =
+        selectFacts(
+            facts.withEvents(new AlertOrder(facts).expireEndedAlerts()),
+            isOfAlias,
+            held -> isOfAlias.test(held.primaryId()));
+    Position position = facts.position();
+    return moveFacts(
+            position != null && isOfAlias.test(Scope.getAliasId(position.source()))
+                ? selected
+                : selected.withPosition(null),
+            primary.id(),
+            aliasId)
+        .joinFacts(
+            TrackFacts.NONE.withDrops(
+                facts.drops().stream()
+                    .filter(drop -> drop.scope().equals(Scope.OWN) && drop.isByOperator())
+                    .filter(drop -> drop.droppedAtMillis() > merge.startedAtMillis())
+                    .toList()));
+  }
+
+  private static TrackFacts selectFacts(
+      TrackFacts facts, Predicate<String> idFilter, Predicate<MergeState> mergeFilter) {
+    return new TrackFacts(
+        facts.position(),
+        facts.sources().stream().filter(fact -> idFilter.test(fact.scope().trackId())).toList(),
+        facts.amendments().stream().filter(fact -> idFilter.test(fact.scope().trackId())).toList(),
+        facts.drops().stream().filter(fact -> idFilter.test(fact.scope().trackId())).toList(),
+        facts.events().stream()
+            .filter(fact -> idFilter.test(fact.key().scope().trackId()))
+            .toList(),
+        facts.merges().stream().filter(mergeFilter).toList());
+  }
+
+  /** Returns the {@code facts} of the track {@code fromId} as the track {@code toId} holds them. */
+  public static TrackFacts moveFacts(TrackFacts facts, String fromId, String toId) {
+    UnaryOperator<Scope> moveScope =
+        scope -> new Scope(scope.cluster(), MergeState.moveId(scope.trackId(), fromId, toId));
+    UnaryOperator<String> moveSource =
+        source ->
+            Scope.qualifySource(source, MergeState.moveId(Scope.getAliasId(source), fromId, toId));
+    Position position = facts.position();
+    return new TrackFacts(
+        position == null
+            ? null
+            : new Position(
+                position.observation(),
+                position.quality(),
+                moveSource.apply(position.source()),
+                position.enteredAtMillis(),
+                position.hasFix()),
+        facts.sources().stream()
+            .map(
+                fact ->
+                    new SourceFacts(
+                        moveScope.apply(fact.scope()),
+                        moveSource.apply(fact.source()),
+                        fact.lastReportAtMillis(),
+                        fact.claims()))
+            .sorted(SourceFacts.KEY_ORDER)
+            .toList(),
+        facts.amendments().stream()
+            .map(fact -> new Amendments(moveScope.apply(fact.scope()), fact.decisions()))
+            .sorted(Amendments.KEY_ORDER)
+            .toList(),
+        facts.drops().stream()
+            .map(
+                fact ->
+                    new Drop(
+                        moveScope.apply(fact.scope()),
+                        fact.isByOperator(),
+                        fact.droppedAtMillis(),
+                        fact.origin(),
+                        fact.isDeferred()))
+            .sorted(Drop.KEY_ORDER)
+            .toList(),
+        facts.events().stream()
+            .map(event -> event.moveEvent(moveScope, moveSource))
+            .sorted(Event.KEY_ORDER)
+            .toList(),
+        facts.merges().stream()
+            .map(merge -> merge.moveMerge(fromId, toId))
+            .sorted(MergeState.KEY_ORDER)
+            .toList());
+  }
+}

@@ -1,0 +1,187 @@
+package org.trackpicture.core.merge;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.facts.MergeState;
+import org.trackpicture.core.facts.MergeState.Phase;
+import org.trackpicture.core.facts.MergedFacts;
+import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.ingress.Ingress;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Kinematics;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * Completes the merges and separations of the aliases that this post owns, and merges ids that
+ * state one aircraft address. It compares the saved copies of a merge at the alias and at the
+ * primary, and submits a step to the one that is behind. A step is harmless to repeat, so the next
+ * owner continues without any state of this one.
+ */
+public final class MergeCoordinator {
+  /** A failed step is repeated, and a new owner finds its merges, within this time. */
+  private static final long REFRESH_INTERVAL_MILLIS = 2_000;
+
+  /** An automatic merge of two ids starts at most this often. */
+  private static final long AUTOMATIC_INTERVAL_MILLIS = 30_000;
+
+  private static final int MAX_PENDING_COUNT = 1_000;
+
+  private final ClusterSettings settings;
+  private final ClusterView view;
+  private final MergeIndex index;
+  private final Ingress ingress;
+  private final IntPredicate isOwnShard;
+  private final Interval refreshInterval = new Interval();
+  private final Set<Request> pendingRequests = new HashSet<>();
+
+  public MergeCoordinator(
+      ClusterSettings settings,
+      ClusterView view,
+      MergeIndex index,
+      Ingress ingress,
+      IntPredicate isOwnShard) {
+    this.settings = settings;
+    this.view = view;
+    this.index = index;
+    this.ingress = ingress;
+    this.isOwnShard = isOwnShard;
+  }
+
+  /** {@code nowMillis} is monotonic. */
+  public void runDueTasks(long nowMillis) {
+    if (refreshInterval.isDue(nowMillis, REFRESH_INTERVAL_MILLIS)) {
+      index.refreshCandidates();
+    }
+    List<Request> requests = new ArrayList<>();
+    for (String trackId : index.takeChangedIds()) {
+      TrackState track =
+          isOwnShard.test(settings.shardMap().getShard(trackId)) ? index.findTrack(trackId) : null;
+      Request request = track == null ? null : findNextRequest(track);
+      if (request != null) {
+        requests.add(request);
+      }
+    }
+    submitRequests(requests);
+  }
+
+  private void submitRequests(List<Request> requests) {
+    requests.removeIf(
+        request -> pendingRequests.size() >= MAX_PENDING_COUNT || !pendingRequests.add(request));
+    if (!requests.isEmpty()) {
+      ingress.submitRequests(requests, results -> onResults(requests, results));
+    }
+  }
+
+  /** A merge ends if its primary does not exist or does not accept the alias. */
+  private void onResults(List<Request> requests, List<Result> results) {
+    requests.forEach(pendingRequests::remove);
+    for (int position = 0; position < requests.size(); position++) {
+      if (requests.get(position) instanceof Request.MergeStep step
+          && !step.merge().aliasId().isEmpty()
+          && results.get(position) instanceof Result.Refused refused
+          && refused.reason() == RefusalReason.INVALID
+          && refused.findRedirection() == null) {
+        String aliasId = step.merge().aliasId();
+        MergeState ended =
+            step.merge().moveMerge(step.trackId(), aliasId).withPhase(Phase.SEPARATED);
+        ingress.submitRequests(
+            List.of(new Request.MergeStep(aliasId, ended, TrackFacts.NONE)), unused -> {});
+      }
+    }
+  }
+
+  private @Nullable Request findNextRequest(TrackState track) {
+    for (MergeState merge : track.attributes().getMerges()) {
+      Request step = merge.aliasId().isEmpty() ? findNextStep(track, merge) : null;
+      if (step != null) {
+        return step;
+      }
+    }
+    if (canMergeAutomatically(track)) {
+      for (String otherId : index.findSmallerTwins(track.id())) {
+        TrackState other = index.findTrack(otherId);
+        if (other != null && canMergeAutomatically(other) && isSameAircraft(track, other)) {
+          return Request.Merge.createAutomatic(track.id(), otherId, view.getClusterTimeMillis());
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Request findNextStep(TrackState alias, MergeState merge) {
+    String primaryId = index.resolveId(merge.primaryId());
+    TrackState primary = index.findTrack(primaryId);
+    MergeState held =
+        primary == null
+            ? null
+            : MergedFacts.findCopy(
+                primary.attributes().facts().facts(), merge.moveMerge(alias.id(), primaryId));
+    MergeState copy = held == null ? null : held.moveMerge(primaryId, alias.id());
+    if (primary != null
+        && copy != null
+        && copy.startedAtMillis() == merge.startedAtMillis()
+        && !copy.isActive()
+        && merge.phase() != Phase.SEPARATED) {
+      return new Request.MergeStep(
+          alias.id(),
+          merge.withPhase(Phase.SEPARATED),
+          MergedFacts.extractAliasFacts(primary, alias.id(), settings));
+    }
+    if (copy == null ? merge.phase() != Phase.SEPARATED : !copy.includesMerge(merge)) {
+      return MergedFacts.createTransfer(alias, merge, primaryId, settings);
+    }
+    // A repeated step renews the retention of the alias's tombstone.
+    return merge.phase() == Phase.MERGING
+            || (merge.phase() == Phase.MERGED
+                && settings.getLastExpiryMillis(alias) < view.getClusterTimeMillis())
+        ? new Request.MergeStep(alias.id(), merge.withPhase(Phase.MERGED), TrackFacts.NONE)
+        : null;
+  }
+
+  private static boolean canMergeAutomatically(TrackState track) {
+    return !track.dropped()
+        && track.attributes().getMerges().stream()
+            .noneMatch(
+                merge ->
+                    merge.phase() == Phase.SEPARATING
+                        || (merge.aliasId().isEmpty() && merge.isActive()));
+  }
+
+  private boolean isSameAircraft(TrackState alias, TrackState primary) {
+    long minStartMillis = view.getClusterTimeMillis() - AUTOMATIC_INTERVAL_MILLIS;
+    Attributes first = alias.attributes();
+    Attributes second = primary.attributes();
+    return first.getMerges().stream()
+            .filter(merge -> merge.aliasId().isEmpty())
+            .noneMatch(
+                merge ->
+                    merge.isSeparatedByOperator()
+                        || (merge.primaryId().equals(primary.id())
+                            && merge.startedAtMillis() > minStartMillis))
+        && (first.getShownAffiliation() == second.getShownAffiliation()
+            || first.getShownAffiliation() == Affiliation.UNKNOWN
+            || second.getShownAffiliation() == Affiliation.UNKNOWN)
+        && Objects.equals(first.values().exercise(), true)
+            == Objects.equals(second.values().exercise(), true)
+        && Kinematics.isReachable(
+            settings.precision(),
+            Domain.AIR,
+            alias.observation(),
+            first.quality(),
+            primary.observation(),
+            second.quality());
+  }
+}

@@ -1,0 +1,45 @@
+# Merged ids
+
+**Problem.** Two sensors that report one object under two ids made two symbols. Marking one hostile left its twin unknown. The ids
+are usually in different shards, and no transaction spans shards.
+
+## Decision
+
+A merge is one more fact, `MergeState`, of which the alias and its primary each hold a copy. Its phase only advances, so the join orders the copies.
+
+| Phase | Saved at the alias | Then at the primary |
+| --- | --- | --- |
+| `MERGING` | The decision. The alias is still shown and takes its requests. | It accepts the alias and joins its facts, or refuses. |
+| `MERGED` | It becomes a tombstone, and redirects requests. | It joins the last facts, and lists the alias. |
+| `SEPARATING` | The decision. The alias returns. | It stops counting the alias's claims, and redirects its requests. |
+| `SEPARATED` | It joins what the primary held for it. | It deletes those facts. |
+
+`MergeCoordinator` runs at the alias's owner. It reads both saved copies from the picture, and submits a step to the one that is behind. It has no
+state that a takeover could lose. `AliasRouter` sends a request where the picture suggests, and follows an owner's redirection within the same 4.5 s.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| The alias stays a hidden live track, and its owner forwards each update | Rejected by reasoning: radios would carry both tracks, and each report would be saved twice. |
+| The alias redirects from the decision on, as first designed | Rejected: its reports would be refused until the primary has it, and for as long as the primary is unreachable. The second transfer costs one version. |
+| A field for the alias in each report and position | Rejected: it changes the report format and the codec. The alias is a suffix of the source's name instead, so a redirected report takes the ordinary fast path, and one radar's two numbers are two sources. |
+| The tombstone of an alias is never collected | Rejected: a radio that misses the end would keep it for ever. The owner renews it once per expiry time. |
+
+## What failed
+
+- A post holds an alias's tombstone until the primary lists it, for at most about 5 s, so that clients never see both or neither. The first
+  version held every such tombstone. `LagIsReported` failed, because a compacted tombstone also hid a later position. Only the next version is
+  held now, so a post that is catching up can briefly show both or neither.
+- The sensors of `MergeWorkload` first ran during `SuccessiveWrongClocks`, which has no load otherwise. Seed 234 then showed the
+  [remaining limit](bug-suspend-hides-age.md) of a machine whose uptime stops: 0.75 s after a suspension of 17 s it stated a lag of 338 ms, because no
+  peer had yet corrected its time. That has nothing to do with merges, and is not fixed. The workload now runs only with the ordinary load.
+
+## Limits
+
+- A decision about the merged track stays with the primary after a separation. Only a reuse of the primary's id passes it to the aliases.
+- Only the reporting source's position is stored. Another alias returns at its position from before the merge, with its true age, until its next report.
+- A primary that refuses an alias, for its limit of 16 or because it was dropped meanwhile, ends a merge that was answered `saved`.
+- The history of an alias ends with its drop, and continues under the primary's id.
+
+**Tests.** `MergeTest` scripts each rule on simulated posts with a radio. Every sixth simulator seed adds a run with `MergeWorkload` and `MergesConverge`.

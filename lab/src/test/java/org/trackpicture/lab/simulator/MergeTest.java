@@ -1,0 +1,298 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
+
+/** Two ids in the shards of different owners, at four satellite posts and a radio. */
+class MergeTest {
+  private static final long EXPIRY_MILLIS = 30_000;
+  private static final int LATITUDE = 500_000;
+  private static final Description AIRCRAFT = new Description(Domain.AIR, null, null, null);
+  private static final Description ADDRESSED = AIRCRAFT.withValue(Field.ICAO_ADDRESS, "4B1908");
+
+  private final ScriptedCluster script =
+      new ScriptedCluster(
+          Stream.concat(
+                  Collections.nCopies(4, LinkClass.SATELLITE).stream(), Stream.of(LinkClass.RADIO))
+              .toList(),
+          EXPIRY_MILLIS,
+          1);
+  private final SimulatedCluster cluster = script.cluster;
+  private final Machine radio = cluster.getMachine(4);
+  private final String primaryId = script.workload.getTrackId(1, 100);
+  private final String aliasId = script.workload.getTrackId(2, 100);
+  private final List<Machine> machines = new ArrayList<>(cluster.getMachines());
+
+  MergeTest() {
+    for (String id : List.of(primaryId, aliasId)) {
+      cluster.history.mergeableIds.add(id);
+      cluster.history.addPossibleDrop(id, Long.MAX_VALUE);
+    }
+  }
+
+  @Test
+  void eachPostReplacesTheAliasInTheStepThatListsIt() {
+    reportBoth(AIRCRAFT);
+    submitRequest(createAmendment(aliasId));
+    submitRequest(createDecision(primaryId, aliasId));
+
+    script.runUntil(
+        "every post lists the alias",
+        () -> {
+          machines.forEach(
+              machine ->
+                  assertThat(getTrack(machine, aliasId).dropped()).isEqualTo(isListed(machine)));
+          return machines.stream().allMatch(this::isListed);
+        });
+    assertThat(getTrack(radio, primaryId).attributes().getShownAffiliation())
+        .isEqualTo(Affiliation.HOSTILE);
+  }
+
+  @Test
+  void separatedAliasTakesWhatItsSensorStatedDuringTheMerge() {
+    mergeTracks();
+    Result result =
+        submitRequest(
+            createReport(aliasId, AIRCRAFT.withValue(Field.COT_TYPE, "b-a-o-tbl"), LATITUDE));
+    assertThat(result).isInstanceOf(Result.Saved.class);
+    assertThat(result.primaryId()).isEqualTo(primaryId);
+    waitForTrack(primaryId, track -> track.attributes().isAlert());
+
+    assertThat(submitRequest(createDecision(aliasId, ""))).isInstanceOf(Result.Saved.class);
+
+    waitForTrack(aliasId, track -> !track.dropped() && track.attributes().isAlert());
+    waitForTrack(primaryId, track -> !track.dropped() && !track.attributes().isAlert());
+    assertThat(submitRequest(createReport(aliasId, AIRCRAFT, LATITUDE)).primaryId()).isEmpty();
+  }
+
+  @Test
+  void alertThatWasCancelledOnTheMergedTrackStaysEndedAfterASeparation() {
+    reportBoth(AIRCRAFT);
+    submitRequest(createReport(aliasId, AIRCRAFT.withValue(Field.COT_TYPE, "b-a-o-tbl"), LATITUDE));
+    mergeTracks();
+    submitRequest(
+        Request.Withdrawal.createCancellation(
+            primaryId, "device", cluster.scheduler.getTrueWallMillis(), null));
+    waitForTrack(primaryId, track -> !track.attributes().isAlert());
+
+    submitRequest(createDecision(aliasId, ""));
+
+    waitForTrack(aliasId, track -> !track.dropped());
+    assertThat(getTrack(radio, aliasId).attributes().isAlert()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void savedMergeCompletesAfterTheLossOfEitherOwner(int shard) {
+    reportBoth(AIRCRAFT);
+    assertThat(submitRequest(createDecision(aliasId, primaryId))).isInstanceOf(Result.Saved.class);
+    Machine owner = cluster.getMachine(cluster.getGrant(shard).owner().postId());
+    owner.crashProcess();
+    machines.remove(owner);
+
+    waitForMerge();
+  }
+
+  @Test
+  void mergeOutlastsTombstonesAndEndsWhenTheAliasWouldExpire() {
+    mergeTracks();
+    reportForMillis(4 * EXPIRY_MILLIS, primaryId, aliasId);
+    assertThat(machines).allMatch(this::isListed);
+    assertThat(submitRequest(createDecision(aliasId, primaryId))).isInstanceOf(Result.Saved.class);
+
+    reportForMillis(EXPIRY_MILLIS + 10_000, primaryId);
+
+    assertThat(machines)
+        .noneMatch(this::isListed)
+        .allMatch(machine -> getTrack(machine, aliasId).dropped());
+    Result result = submitRequest(createReport(aliasId, AIRCRAFT, 0));
+    assertThat(result).isInstanceOf(Result.Saved.class);
+    assertThat(result.primaryId()).isEmpty();
+  }
+
+  @Test
+  void idsWithOneAddressMergeUntilAnOperatorSeparatesThem() {
+    reportBoth(ADDRESSED);
+    waitForMerge();
+
+    submitRequest(createDecision(aliasId, ""));
+    for (int count = 0; count < 30; count++) reportBoth(ADDRESSED);
+
+    assertThat(machines).noneMatch(this::isListed);
+    assertThat(submitRequest(createAutomaticMerge())).isInstanceOf(Result.Superseded.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void idsThatContradictEachOtherStayApart(boolean isDistant) {
+    submitRequest(
+        createReport(
+            primaryId, ADDRESSED.withValue(Field.AFFILIATION, Affiliation.FRIEND), LATITUDE));
+    submitRequest(
+        isDistant
+            ? createReport(aliasId, ADDRESSED, LATITUDE + 50_000)
+            : createReport(
+                aliasId, ADDRESSED.withValue(Field.AFFILIATION, Affiliation.HOSTILE), LATITUDE));
+    script.runForMillis(10_000);
+
+    assertThat(getTrack(radio, aliasId).attributes().getMerges()).isEmpty();
+  }
+
+  @Test
+  void implausibleReportEndsAnAutomaticMerge() {
+    reportBoth(ADDRESSED);
+    waitForMerge();
+    reportBoth(ADDRESSED);
+
+    submitRequest(createReport(aliasId, ADDRESSED, LATITUDE + 50_000));
+
+    waitForTrack(aliasId, track -> !track.dropped());
+    assertThat(machines).noneMatch(this::isListed);
+  }
+
+  @Test
+  void twoIdsOfOneSensorAreNotMergedByMotion() {
+    for (String id : List.of(primaryId, aliasId)) {
+      submitRequest(
+          new Request.Report(id, createObservation(LATITUDE), "radar", AIRCRAFT, Quality.NONE));
+    }
+    waitForTrack(primaryId, track -> true);
+
+    assertThat(submitRequest(createAutomaticMerge())).isInstanceOf(Result.Saved.class);
+    script.runForMillis(10_000);
+
+    assertThat(getTrack(radio, aliasId).dropped()).isFalse();
+    assertThat(getTrack(radio, aliasId).attributes().getMerges())
+        .noneMatch(merge -> merge.isActive());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reusedIdStartsWithoutTheMergeAndTheOtherKeepsTheAmendment(boolean isPrimaryReused) {
+    mergeTracks();
+    submitRequest(createAmendment(aliasId));
+    String reusedId = isPrimaryReused ? primaryId : aliasId;
+    String otherId = isPrimaryReused ? aliasId : primaryId;
+
+    submitRequest(
+        createReport(reusedId, AIRCRAFT, LATITUDE + 50_000)
+            .withQuality(Quality.NONE.withNewTrack()));
+
+    waitForTrack(
+        otherId, track -> !track.dropped() && track.attributes().operatorAffiliation() != null);
+    waitForTrack(
+        reusedId, track -> !track.dropped() && track.attributes().operatorAffiliation() == null);
+    script.runUntil("no post lists the alias", () -> machines.stream().noneMatch(this::isListed));
+  }
+
+  @Test
+  void decisionsAboutUnknownOrUnmergedTracksAreRefused() {
+    submitRequest(createReport(aliasId, AIRCRAFT, LATITUDE));
+    for (String otherId : List.of(primaryId, "")) {
+      assertThat(submitRequest(createDecision(aliasId, otherId)))
+          .isInstanceOfSatisfying(
+              Result.Refused.class,
+              refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.INVALID));
+    }
+  }
+
+  private void mergeTracks() {
+    reportBoth(AIRCRAFT);
+    assertThat(submitRequest(createDecision(aliasId, primaryId))).isInstanceOf(Result.Saved.class);
+    waitForMerge();
+  }
+
+  private void waitForMerge() {
+    waitForTrack(aliasId, TrackState::dropped);
+    script.runUntil("every post lists the alias", () -> machines.stream().allMatch(this::isListed));
+  }
+
+  private void reportBoth(Description description) {
+    submitRequest(createReport(primaryId, description, LATITUDE));
+    submitRequest(createReport(aliasId, description, LATITUDE));
+    waitForTrack(aliasId, track -> true);
+  }
+
+  private void reportForMillis(long durationMillis, String... trackIds) {
+    long endMillis = cluster.scheduler.getMillis() + durationMillis;
+    while (cluster.scheduler.getMillis() < endMillis) {
+      for (String id : trackIds) {
+        assertThat(submitRequest(createReport(id, AIRCRAFT, LATITUDE)))
+            .isNotInstanceOf(Result.Refused.class);
+      }
+    }
+  }
+
+  private void waitForTrack(String trackId, Predicate<TrackState> condition) {
+    script.runUntil(
+        "every post shows the expected state of " + trackId,
+        () ->
+            machines.stream()
+                .map(machine -> getTrack(machine, trackId))
+                .allMatch(track -> track != null && condition.test(track)));
+  }
+
+  private boolean isListed(Machine machine) {
+    return getTrack(machine, primaryId).attributes().getMergedIds().equals(List.of(aliasId));
+  }
+
+  private static TrackState getTrack(Machine machine, String trackId) {
+    return machine.getProcess().getPicture().get(trackId);
+  }
+
+  private Result submitRequest(Request request) {
+    Submission submission = new Submission(radio.getProcess(), request, 0);
+    radio
+        .getProcess()
+        .submitRequests(List.of(request), results -> submission.result = results.get(0));
+    return script.awaitResult(submission);
+  }
+
+  private Request createDecision(String trackId, String otherId) {
+    return new Request.Merge(
+        trackId, Request.NO_OPERATION_ID, script.workload.createOrigin(), 0, otherId);
+  }
+
+  private Request createAutomaticMerge() {
+    return Request.Merge.createAutomatic(primaryId, aliasId, cluster.scheduler.getTrueWallMillis());
+  }
+
+  private Request createAmendment(String trackId) {
+    return new Request.Amendment(
+        trackId,
+        Request.NO_OPERATION_ID,
+        script.workload.createOrigin(),
+        true,
+        Affiliation.HOSTILE,
+        false,
+        null);
+  }
+
+  private Request.Report createReport(String trackId, Description description, int latitude) {
+    return new Request.Report(
+        trackId, createObservation(latitude), "sensor of " + trackId, description, Quality.NONE);
+  }
+
+  private Observation createObservation(int latitude) {
+    long time = cluster.settings.precision().toTime(cluster.scheduler.getTrueWallMillis());
+    return new Observation(time, latitude, 100_000, 100, 0, 0);
+  }
+}
