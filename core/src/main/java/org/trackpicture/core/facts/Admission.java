@@ -110,7 +110,13 @@ final class Admission {
       TrackFacts removal = extendRemoval(stated, heldFacts);
       boolean isDeferred =
           reversesAmendment(removal, stated.getLastRemovalMillis(), held, heldFacts);
-      return new Admitted(removal.deferDrops(drop -> isDeferred), false);
+      return new Admitted(
+          isDeferred
+              ? removal
+                  .deferDrops(drop -> true)
+                  .joinFacts(TrackFacts.NONE.withDrops(heldFacts.confirmDrops().drops()))
+              : removal,
+          false);
     }
     boolean isReturn = false;
     if (held.dropped() || verdict.outcome() == Outcome.STARTS_TRACK) {

@@ -131,7 +131,9 @@ public final class Restorations {
             : Math.max(earlier.observation().time(), present.observation().time());
     TrackFacts facts =
         FactLimits.limitFacts(
-            presentFacts
+            (restored.drops().stream().allMatch(presentFacts::isInForce)
+                    ? presentFacts
+                    : presentFacts.confirmDrops())
                 .joinFacts(expireNewAlerts(restored, presentFacts, nowMillis))
                 .withPosition(
                     (isAhead

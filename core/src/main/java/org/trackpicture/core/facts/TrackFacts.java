@@ -134,6 +134,21 @@ public record TrackFacts(
   }
 
   /**
+   * Repeats each deferred drop that applies as an ordinary one, which no later deferral replaces.
+   */
+  TrackFacts confirmDrops() {
+    TrackFacts facts = this;
+    for (Drop drop : drops) {
+      if (drop.isDeferred() && isInForce(drop)) {
+        Drop confirmed =
+            new Drop(drop.scope(), drop.isByOperator(), drop.droppedAtMillis(), drop.origin());
+        facts = facts.joinFacts(NONE.withDrops(List.of(confirmed)));
+      }
+    }
+    return facts;
+  }
+
+  /**
    * Returns these facts with {@link Drop#isDeferred} set in each drop that {@code filter} accepts.
    */
   TrackFacts deferDrops(Predicate<Drop> filter) {

@@ -82,6 +82,9 @@ class RequestOrderPropertyTest {
     assertThat(track.getAttributes().affiliation()).isEqualTo(Affiliation.UNKNOWN);
     assertThat(track.getAttributes().alerts()).isEmpty();
     assertThat(track.getAttributes().getShownLabel()).isEqualTo("ALPHA");
+    assertThat(track.submitRequest(track.createDrop(27)))
+        .as("second deferred drop")
+        .isInstanceOf(Result.Superseded.class);
   }
 
   @Test

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Eras;
-import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -21,7 +20,7 @@ import org.trackpicture.core.track.TrackState;
 final class OnlyAcceptedRequestsApplied implements Invariant {
   private static final long MAX_FUTURE_MILLIS = 5000 + SavedHistory.CLOCK_TOLERANCE_MILLIS;
 
-  /** An observation, a label, or {@link #DROPPED} of one track. */
+  /** An observation, a label, a version or {@link #DROPPED} of one track. */
   private record Effect(String trackId, Object value) {}
 
   private static final String DROPPED = "dropped";
@@ -32,6 +31,8 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
   private final Map<String, Object> observationsByReportedLabel = new HashMap<>();
   private final Set<Effect> shownEffects = new HashSet<>();
   private final Set<Effect> shownClaims = new HashSet<>();
+  private final Set<Effect> liveVersions = new HashSet<>();
+  private final Map<Effect, Set<Long>> supersedingVersions = new HashMap<>();
   private final Map<Request, Long> savedVersionsByOperation = new HashMap<>();
 
   OnlyAcceptedRequestsApplied(SavedHistory history) {
@@ -53,11 +54,15 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
             || (submission.result instanceof Result.Superseded
                 && (submission.request instanceof Request.Report
                     || submission.request instanceof Request.Decision));
-    if (submission.result instanceof Result.Superseded superseded)
+    if (submission.result instanceof Result.Superseded superseded) {
       supersededResults.put(effect, superseded);
+      supersedingVersions
+          .computeIfAbsent(effect, unused -> new HashSet<>())
+          .add(superseded.version());
+    }
     if (isDeclaredUnapplied
         && unrefusedCounts.merge(effect, -1, Integer::sum) == 0
-        && (shownEffects.contains(effect)
+        && ((shownEffects.contains(effect) && !isHeldByTombstone(effect))
             || (shownClaims.contains(effect) && !supersededResults.containsKey(effect)))) {
       throw createViolation(submission + " was declared unapplied after it was shown");
     }
@@ -84,15 +89,19 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
     }
     if (history.getAgeMillis(track.observation().time()) < -MAX_FUTURE_MILLIS)
       throw createViolation(process + " shows " + track + ", which is dated in the future");
-    Attributes attributes = track.attributes();
-    boolean isRevivedByAlert =
-        attributes.isAlert()
-            && history.toMillis(track.observation().time()) <= attributes.getDroppedAtMillis();
-    if (isRevivedByAlert) requireUnrefused(process, track, getReportedObservation(track));
-    else requireSubmitted(process, track, getReportedObservation(track));
-    String label = attributes.label();
-    if (!label.isEmpty())
-      requireUnrefused(process, track, observationsByReportedLabel.getOrDefault(label, label));
+    liveVersions.add(new Effect(track.id(), track.version()));
+    Observation observation = getReportedObservation(track);
+    if (!isHeldByTombstone(new Effect(track.id(), observation)))
+      requireSubmitted(process, track, observation);
+    String label = track.attributes().label();
+    // A superseded claim is saved too, and an alert that revives its track can show it.
+    Effect claim = new Effect(track.id(), observationsByReportedLabel.getOrDefault(label, label));
+    if (!label.isEmpty() && !supersededResults.containsKey(claim)) {
+      if (unrefusedCounts.getOrDefault(claim, 0) == 0)
+        requireSubmitted(process, track, claim.value());
+      shownClaims.add(claim);
+    }
+
     if (track.attributes().operatorLabel() != null)
       requireSubmitted(process, track, track.attributes().operatorLabel());
   }
@@ -118,15 +127,11 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
         .orElse(shown);
   }
 
-  /**
-   * What a superseded request states is saved too, and an alert that revives its track shows it.
-   */
-  private void requireUnrefused(SimulatedProcess process, TrackState track, Object value) {
-    Effect claim = new Effect(track.id(), value);
-    if (!supersededResults.containsKey(claim)) {
-      if (unrefusedCounts.getOrDefault(claim, 0) == 0) requireSubmitted(process, track, value);
-      shownClaims.add(claim);
-    }
+  /** A tombstone keeps the position of a report that it supersedes, for the track's return. */
+  private boolean isHeldByTombstone(Effect effect) {
+    return effect.value() instanceof Observation
+        && supersedingVersions.getOrDefault(effect, Set.of()).stream()
+            .anyMatch(version -> !liveVersions.contains(new Effect(effect.trackId(), version)));
   }
 
   private void requireSubmitted(SimulatedProcess process, TrackState track, Object value) {

@@ -148,10 +148,6 @@ final class SavedHistory {
     return getAgeMillis(observationTime) > settings.expiryMillis() - EXPIRY_TOLERANCE_MILLIS;
   }
 
-  long toMillis(long observationTime) {
-    return settings.precision().toMillis(observationTime);
-  }
-
   long getAgeMillis(long observationTime) {
     return scheduler.getTrueWallMillis() - settings.precision().toMillis(observationTime);
   }
