@@ -59,7 +59,8 @@ final class MergeWorkload {
         random.nextInt(1, 2 * MEAN_INTERVAL_MILLIS),
         () -> {
           Machine machine = cluster.getMachine(random.nextInt(cluster.getPostCount()));
-          if (machine.isRunning() && (workload.isRunning() || isConverging)) submitRequest(machine.getProcess(), createRequest());
+          if (machine.isRunning() && (workload.isRunning() || isConverging))
+            submitRequest(machine.getProcess(), createRequest());
           scheduleRequest();
         });
   }

@@ -21,6 +21,7 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
+import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.wire.ByteReader;
 
 class AccessApiTest extends ApiFixture {
@@ -126,6 +127,29 @@ class AccessApiTest extends ApiFixture {
     assertThat(Files.readString(file)).doesNotContain("secret");
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");
+  }
+
+  @Test
+  void mergeNeedsAnOperatorAndAnotherIdAndIsAuditedUnderItsAlias() throws Exception {
+    post.refusalReason = RefusalReason.INVALID;
+    for (String body : List.of("{}", "{\"with\":\"a\"}", "{\"with\":\"\"}", "{\"with\":1}")) {
+      assertThat(sendRequest("PUT", "/v1/merges/a", body).status()).as(body).isEqualTo(400);
+    }
+    assertThat(
+            sendRequest("PUT", "/v1/merges/a", "{\"with\":\"b\"}")
+                .getJson()
+                .get("track_id")
+                .asText())
+        .isEqualTo("b");
+    assertThat(sendRequest("DELETE", "/v1/merges/b", "").status()).isEqualTo(200);
+    token = "secret-sensor";
+    assertThat(sendRequest("DELETE", "/v1/merges/b", "").status()).isEqualTo(403);
+
+    accessControl.getAuditLog().close();
+    assertThat(directory.resolve("audit.log"))
+        .content()
+        .contains(
+            "\"merge\",\"target\":\"b {\\\"with\\\":\\\"a\\\"}", "\"separate\",\"target\":\"b");
   }
 
   @ParameterizedTest
