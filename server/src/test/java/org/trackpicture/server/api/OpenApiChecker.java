@@ -25,7 +25,7 @@ final class OpenApiChecker {
     }
     String template =
         path.replaceFirst("\\?.*", "")
-            .replaceFirst("^(/v1/(tracks|names|withdrawals|outbox|history)/).+", "$1{id}");
+            .replaceFirst("^(/v1/(tracks|names|merges|withdrawals|outbox|history)/).+", "$1{id}");
     return DOCUMENT
         .path("paths")
         .path(template)
