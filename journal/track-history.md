@@ -26,6 +26,9 @@ wrong step of cluster time cannot delete a day.
 Gaps are in a header and in `after_gap`, and not lines of their own, so that every line of a response is a track. A read therefore checks the
 checksums of its chunks before it sends the header, without decoding them, so that damage in the middle of a file is listed too.
 
+A read holds a thread until its client has taken the response. Four slow exports first blocked every other read, so trails, pictures and
+exports now have their own threads. Two slow exports still delay a third.
+
 ## Measurements
 
 `trackpicture benchmark-codec --case history` records an hour, and reads it from the page cache, without HTTP.
@@ -56,4 +59,4 @@ a period of versions would play more smoothly, but a minute of the brigade's loa
 ## Open defects without a test
 
 - A playback's detail panel says "Standbys none".
-- Four slow readers occupy all of a post's reader threads, so further reads of the history wait.
+

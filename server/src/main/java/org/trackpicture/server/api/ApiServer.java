@@ -15,12 +15,15 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +43,6 @@ public final class ApiServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiServer.class);
   private static final int MAX_EVENT_LOOP_COUNT = 2;
   private static final int WORKER_COUNT = 2;
-  private static final int HISTORY_READER_COUNT = 4;
   private static final int WORKER_QUEUE_CAPACITY = 1024;
   private static final int MAX_HEAD_BYTES = 16 * 1024;
   private static final int MAX_CHUNK_BYTES = 64 * 1024;
@@ -61,9 +63,15 @@ public final class ApiServer implements AutoCloseable {
   private final ExecutorService baseMapReaders =
       createWorkers("base-map-reader", WORKER_COUNT, WORKER_QUEUE_CAPACITY / 4);
 
-  /** A read holds its thread until the client has taken the response. */
-  private final ExecutorService historyReaders =
-      createWorkers("history-reader", HISTORY_READER_COUNT, WORKER_QUEUE_CAPACITY / 16);
+  /** A read holds its thread until the client has taken the response, so each kind has its own. */
+  private final Map<HistoryEndpoints.ReadKind, ExecutorService> historyReaders =
+      Arrays.stream(HistoryEndpoints.ReadKind.values())
+          .collect(
+              Collectors.toMap(
+                  kind -> kind,
+                  kind ->
+                      createWorkers(
+                          "history-reader", kind.threadCount, WORKER_QUEUE_CAPACITY / 16)));
 
   private final PostMetrics metrics;
   private final Router router;
@@ -114,7 +122,7 @@ public final class ApiServer implements AutoCloseable {
                 workers)
             .getRoutes());
     HistoryEndpoints history =
-        new HistoryEndpoints(clusterSettings, post, fanOut, archive, historyReaders);
+        new HistoryEndpoints(clusterSettings, post, fanOut, archive, historyReaders::get);
     routes.addAll(history.getRoutes());
     routes.addAll(
         new PictureEndpoints(clusterSettings, post, fanOut, statusDocument, limits, history)
@@ -201,7 +209,7 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     workers.shutdownNow();
     baseMapReaders.shutdownNow();
-    historyReaders.shutdownNow();
+    historyReaders.values().forEach(ExecutorService::shutdownNow);
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 

@@ -8,6 +8,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,19 @@ import org.trackpicture.server.report.UtcTimes;
 
 /** Reads of the track history: the versions of a period, and the picture at a time. */
 final class HistoryEndpoints {
+  /** A picture and an export each decode all tracks, which takes about 26 MB. */
+  enum ReadKind {
+    TRACK(4),
+    PICTURE(2),
+    EXPORT(2);
+
+    final int threadCount;
+
+    ReadKind(int threadCount) {
+      this.threadCount = threadCount;
+    }
+  }
+
   static final String AT = "at";
 
   private static final String PATH = "/v1/history";
@@ -47,14 +61,14 @@ final class HistoryEndpoints {
   private final PostHandle post;
   private final FanOut fanOut;
   private final TrackArchive archive;
-  private final Executor readers;
+  private final Function<ReadKind, Executor> readers;
 
   HistoryEndpoints(
       ClusterSettings settings,
       PostHandle post,
       FanOut fanOut,
       TrackArchive archive,
-      Executor readers) {
+      Function<ReadKind, Executor> readers) {
     this.settings = settings;
     this.post = post;
     this.fanOut = fanOut;
@@ -91,6 +105,7 @@ final class HistoryEndpoints {
     }
     runReader(
         exchange,
+        ReadKind.PICTURE,
         unused -> {
           long timeMillis = Math.min(atMillis, post.getClusterTimeMillis());
           List<TrackState> tracks =
@@ -130,6 +145,7 @@ final class HistoryEndpoints {
     exchange.selectMediaType(MediaTypes.NDJSON);
     runReader(
         exchange,
+        trackId == null ? ReadKind.EXPORT : ReadKind.TRACK,
         unused ->
             sendVersions(
                 exchange,
@@ -139,9 +155,9 @@ final class HistoryEndpoints {
   }
 
   /** The reader must see every version that was saved before the request. */
-  private void runReader(Exchange exchange, Route.Handler handler) {
+  private void runReader(Exchange exchange, ReadKind kind, Route.Handler handler) {
     exchange.continueWhenDone(
-        fanOut.awaitCycle(), unused -> exchange.runHandlerOn(readers, handler));
+        fanOut.awaitCycle(), unused -> exchange.runHandlerOn(readers.apply(kind), handler));
   }
 
   private void sendVersions(

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +97,37 @@ class HistoryApiTest extends ApiFixture {
         .contains("AMENDED")
         .doesNotContain("other");
     assertThat(sendGet("/v1/history/unknown").text()).isEmpty();
+  }
+
+  @Test
+  void stalledExportsDelayNoTrailOrPlayback() throws Exception {
+    advanceTime(1_000);
+    for (int index = 0; index < 60_000; index++) {
+      post.fanOut.onTrack(FakePost.createTrack("t" + index, 1, index, false));
+    }
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int count = 0; count < 4; count++) {
+        sockets.add(openSocket());
+        sockets
+            .get(count)
+            .getOutputStream()
+            .write(
+                "GET /v1/history HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n"
+                    .formatted(token)
+                    .getBytes(StandardCharsets.UTF_8));
+        if (count == 0) {
+          assertThat(sockets.get(0).getInputStream().read()).isEqualTo('H');
+        }
+      }
+
+      assertThat(sendGet("/v1/history/t1").lines()).hasSize(1);
+      assertThat(sendGet("/v1/tracks?id_prefix=t49999&at=" + post.nowMillis).lines()).hasSize(1);
+      // No stalled export was closed to free a thread.
+      assertThat(sockets.get(0).getInputStream().readNBytes(8_000_000)).hasSize(8_000_000);
+    } finally {
+      for (Socket socket : sockets) socket.close();
+    }
   }
 
   @Test
