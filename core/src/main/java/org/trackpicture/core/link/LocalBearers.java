@@ -85,7 +85,7 @@ final class LocalBearers {
       Links.Interest interest = peer.detector.getSharedInterest();
       if (interest != null && peer.paths.isInContact(nowMillis)) {
         peerCount++;
-        heartbeatsPerMilli += 1.0 / peer.detector.getHeartbeatIntervalMillis(interest);
+        heartbeatsPerMilli += 1.0 / peer.detector.getExpectedIntervalMillis(interest);
       }
     }
     return peerCount >= MIN_PEER_COUNT

@@ -3,22 +3,25 @@ package org.trackpicture.core.replication.stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 
 /**
  * The tracks whose newest state a stream has yet to send, and their scheduler. Its size does not
  * depend on the length of an outage. Each frame serves the priority whose deadline is earliest,
  * which is normally that of the oldest change. Watched and bulk tracks precede older changes within
- * their reserved shares of the link. See journal/radio-scheduling.md.
+ * their reserved shares of the link. See journal/radio-scheduling.md and radio-room.md.
  */
 final class Backlog {
   private static final double RESERVED_WATCHED_SHARE = 0.75;
@@ -41,23 +44,72 @@ final class Backlog {
   /** Bulk tracks count as at most this old, so they get what the others leave at this delay. */
   private static final long MAX_BULK_AGE_MILLIS = 600;
 
-  /** The tracks of one priority. A track that rises in priority also stays in the earlier one. */
+  /** A distant shard's reports have taken one more hop, so their age counts twice, up to this. */
+  private static final long MAX_DISTANT_ADVANCE_MILLIS = 300;
+
+  /** Creations that have waited this long go in the order of their ids, which takes fewer bits. */
+  private static final long MIN_SORTED_AGE_MILLIS = 3_000;
+
+  /** This many take about 30 ms. */
+  private static final int MAX_SORTED_QUEUE_SIZE = 1 << 16;
+
+  /**
+   * The tracks of one priority, in either the distant shards or the others. A track that changes
+   * its group also stays in the earlier one.
+   */
   static final class Group {
-    final Priority priority;
+    final int index;
+    private final Priority priority;
+    private final boolean isDistant;
     final SlotSweep sweep = new SlotSweep();
 
     /** Creations and drops with their times, oldest first. */
-    private final Map<ReplicaEntry, Long> queue = new LinkedHashMap<>();
+    private Map<ReplicaEntry, Long> queue = new LinkedHashMap<>();
 
     /** The indexes of entries that are known to be in the sweep or the queue. */
     private final BitSet waitingIndexes = new BitSet();
 
     private final SizeEstimate sweepEstimate = new SizeEstimate();
     private final SizeEstimate queueEstimate = new SizeEstimate();
-    private double share;
+    private long sortedMillis = Long.MIN_VALUE;
 
-    private Group(Priority priority) {
-      this.priority = priority;
+    private Group(int index) {
+      this.index = index;
+      priority = Priority.ALL.get(index / 2);
+      isDistant = index % 2 == 1;
+    }
+
+    int getCodecGroup() {
+      return 2 * priority.getCodecGroup() + index % 2;
+    }
+
+    /** Returns the age by which the group is scheduled, or -1 if it is empty. */
+    private long getAgeMillis(long nowMillis) {
+      long ageMillis = nowMillis - Math.min(nowMillis + 1, getOldestMillis());
+      return isDistant && ageMillis > 0
+          ? ageMillis + Math.min(ageMillis, MAX_DISTANT_ADVANCE_MILLIS)
+          : ageMillis;
+    }
+
+    /** Gives the older half of a long queue the time of its oldest entry, and sorts it by id. */
+    private void sortQueueIfDue(long nowMillis) {
+      long oldestMillis = getOldestQueuedMillis();
+      if (oldestMillis == sortedMillis
+          || nowMillis - oldestMillis < MIN_SORTED_AGE_MILLIS
+          || queue.size() > MAX_SORTED_QUEUE_SIZE
+          || priority.isBulk()
+          || priority.getAdvanceMillis() > 0) {
+        return;
+      }
+      sortedMillis = oldestMillis;
+      Map<ReplicaEntry, Long> previous = queue;
+      queue = new LinkedHashMap<>();
+      previous.entrySet().stream()
+          .takeWhile(queued -> queued.getValue() <= (oldestMillis + nowMillis) / 2)
+          .map(Map.Entry::getKey)
+          .sorted(Comparator.comparing(entry -> entry.id, TrackEncoder.ID_ORDER))
+          .forEach(entry -> queue.put(entry, oldestMillis));
+      previous.forEach(queue::putIfAbsent);
     }
 
     private long getOldestQueuedMillis() {
@@ -72,7 +124,10 @@ final class Backlog {
   /** The entries of one frame: a range of slots if {@code isSweep}, or else creations and drops. */
   record Selection(Group group, boolean isSweep, List<ReplicaEntry> entries) {}
 
-  private final Group[] groups = Priority.ALL.stream().map(Group::new).toArray(Group[]::new);
+  private final Group[] groups =
+      IntStream.range(0, 2 * Priority.ALL.size()).mapToObj(Group::new).toArray(Group[]::new);
+  private final double[] sharesByPriority = new double[Priority.ALL.size()];
+  private BitSet distantShards = new BitSet();
   private @Nullable ReplicaEntry[] entriesBySlot = {};
   private long maxHoldMillis;
 
@@ -88,7 +143,16 @@ final class Backlog {
   boolean isKnownToWait(ReplicaEntry entry, Priority priority) {
     return !entry.isDropped()
         && !entry.isRemoved
-        && groups[priority.ordinal()].waitingIndexes.get(entry.index);
+        && getGroup(entry, priority).waitingIndexes.get(entry.index);
+  }
+
+  /** Sets the shards whose reports are forwarded to their owner over a link with a long delay. */
+  void setDistantShards(BitSet shards) {
+    distantShards = shards;
+  }
+
+  private Group getGroup(ReplicaEntry entry, Priority priority) {
+    return groups[2 * priority.ordinal() + (distantShards.get(entry.shard) ? 1 : 0)];
   }
 
   /** Makes {@link #isKnownToWait} false for the index of {@code entry}. */
@@ -100,7 +164,7 @@ final class Backlog {
 
   /** Adds {@code entry}, whose dictionary slot is {@code slot} or -1. */
   void addEntry(ReplicaEntry entry, int slot, Priority priority, long sinceMillis) {
-    Group group = groups[priority.ordinal()];
+    Group group = getGroup(entry, priority);
     group.waitingIndexes.set(entry.index, !entry.isDropped() && !entry.isRemoved);
     if (slot < 0 || entry.isDropped()) {
       group.queue.putIfAbsent(entry, sinceMillis);
@@ -165,7 +229,7 @@ final class Backlog {
   }
 
   void setCursor(Frame.Cursor cursor) {
-    groups[cursor.priority().ordinal()].sweep.setCursorSlot(cursor.slot());
+    groups[cursor.groupIndex()].sweep.setCursorSlot(cursor.slot());
   }
 
   /**
@@ -193,6 +257,7 @@ final class Backlog {
       return null;
     }
     if (group.getOldestQueuedMillis() < group.sweep.getOldestMillis()) {
+      group.sortQueueIfDue(nowMillis);
       List<ReplicaEntry> entries =
           group.queue.keySet().stream()
               .limit(group.queueEstimate.getStateCount(budgetBytes))
@@ -239,17 +304,21 @@ final class Backlog {
     long oldestAgeMillis = -1;
     double watchedShare = 0;
     double bulkShare = 0;
-    for (Group group : groups) {
-      long ageMillis = nowMillis - Math.min(nowMillis + 1, group.getOldestMillis());
+    for (int ordinal = 0; ordinal < sharesByPriority.length; ordinal++) {
+      Group near = groups[2 * ordinal];
+      Group distant = groups[2 * ordinal + 1];
+      Group group = distant.getAgeMillis(nowMillis) > near.getAgeMillis(nowMillis) ? distant : near;
+      long ageMillis = group.getAgeMillis(nowMillis);
+      double share = sharesByPriority[ordinal];
       long countedAgeMillis = ageMillis + group.priority.getAdvanceMillis();
       if (group.priority.isBulk()) {
-        bulkShare += group.share;
+        bulkShare += share;
         if (bulkShare < RESERVED_BULK_SHARE && ageMillis >= MAX_BULK_AGE_MILLIS) {
           return group;
         }
         countedAgeMillis = Math.min(ageMillis, MAX_BULK_AGE_MILLIS);
       } else if (group.priority.isWatched()) {
-        watchedShare += group.share;
+        watchedShare += share;
         if (watchedShare < RESERVED_WATCHED_SHARE
             && ageMillis >= getWatchedDeadlineMillis(watchedShare)) {
           return group;
@@ -268,7 +337,7 @@ final class Backlog {
    * those.
    */
   private double getWatchedDeadlineMillis(double ownShare) {
-    double share = Math.max(ownShare, groups[Priority.WIDE.ordinal()].share / 6);
+    double share = Math.max(ownShare, sharesByPriority[Priority.WIDE.ordinal()] / 6);
     double fraction = Math.min(1, share / MAX_DEADLINE_SHARE);
     return MIN_WATCHED_DEADLINE_MILLIS
         + (MAX_WATCHED_DEADLINE_MILLIS - MIN_WATCHED_DEADLINE_MILLIS) * fraction * fraction;
@@ -282,9 +351,9 @@ final class Backlog {
     Group served = selection.group();
     (selection.isSweep() ? served.sweepEstimate : served.queueEstimate)
         .addFrame(byteCount, stateCount);
-    for (Group group : groups) {
-      group.share +=
-          ((group.equals(served) ? 1 : 0) - group.share)
+    for (int ordinal = 0; ordinal < sharesByPriority.length; ordinal++) {
+      sharesByPriority[ordinal] +=
+          ((ordinal == served.priority.ordinal() ? 1 : 0) - sharesByPriority[ordinal])
               * Math.min(1, byteCount / SHARE_WINDOW_BYTES);
     }
   }

@@ -36,6 +36,6 @@ record Frame(Progress whole, Progress watched, byte[] encodedStates) {
     static final long NOT_REPLACING = -1;
   }
 
-  /** The slot at which the sweep of {@code priority} continues. Only a mirror is told. */
-  record Cursor(Priority priority, int slot) {}
+  /** The slot at which the sweep of a {@link Backlog.Group} continues. Only a mirror is told. */
+  record Cursor(int groupIndex, int slot) {}
 }

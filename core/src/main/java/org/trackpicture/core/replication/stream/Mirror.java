@@ -1,6 +1,5 @@
 package org.trackpicture.core.replication.stream;
 
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +26,7 @@ final class Mirror {
   /** For each seeded shard, the tracks that the subscriber held outside the dictionary. */
   final Map<Integer, IdSet> unseededIdsByShard;
 
-  final Map<Priority, Frame.Cursor> cursors = new EnumMap<>(Priority.class);
+  final Map<Integer, Frame.Cursor> cursors = new TreeMap<>();
   List<TrackFilter> filters = List.of();
 
   /** When the relay last sent a message, or the subscriber was last unreachable. */
@@ -72,7 +71,7 @@ final class Mirror {
     } else if (message instanceof MirrorMessage.Copy copy) {
       applyRecord(copy.record());
       if (copy.cursor() != null) {
-        cursors.put(copy.cursor().priority(), copy.cursor());
+        cursors.put(copy.cursor().groupIndex(), copy.cursor());
       }
     } else if (message instanceof MirrorMessage.Seed seed) {
       getDecoder().seedTracks(new TrackDecoder(precision).decodeFrame(seed.encodedStates()));

@@ -2,6 +2,7 @@ package org.trackpicture.core.replication.stream;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.codec.TrackEncoder;
@@ -21,7 +23,6 @@ import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardDigests;
 import org.trackpicture.core.replication.replica.ShardReplica;
-import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.MalformedDataException;
@@ -36,9 +37,12 @@ final class OutboundStream {
   /** A lost standby can have saved updates for this long after its last as-of time. */
   private static final long UNSENT_TAIL_MILLIS = 500;
 
+  /** A report that is forwarded over a link with this delay loses at least twice as much. */
+  private static final int MIN_LONG_DELAY_MILLIS = 100;
+
   private final Clock clock;
   private final Counters counters;
-  private final Precision precision;
+  private final ClusterSettings settings;
   private final Links links;
   private final ClusterView view;
   private final Replica replica;
@@ -64,7 +68,7 @@ final class OutboundStream {
   OutboundStream(
       Clock clock,
       Counters counters,
-      Precision precision,
+      ClusterSettings settings,
       Links links,
       ClusterView view,
       StreamFactory factory,
@@ -74,7 +78,7 @@ final class OutboundStream {
       SlotShards slotShards) {
     this.clock = clock;
     this.counters = counters;
-    this.precision = precision;
+    this.settings = settings;
     this.links = links;
     this.view = view;
     this.replica = replica;
@@ -317,7 +321,7 @@ final class OutboundStream {
     Grant grant = tailAgeMillis > UNSENT_TAIL_MILLIS ? view.getGrant(shard) : null;
     return grant != null
         && state.epoch() < grant.epoch()
-        && precision.toMillis(state.observation().time())
+        && settings.precision().toMillis(state.observation().time())
             < view.getClusterTimeMillis() - tailAgeMillis;
   }
 
@@ -339,6 +343,7 @@ final class OutboundStream {
     }
     if (nowMillis - lastMaintenanceMillis >= MAINTENANCE_INTERVAL_MILLIS) {
       unsent.updateLoad((nowMillis - lastMaintenanceMillis) * linkBytesPerSecond / 1000);
+      unsent.setDistantShards(findDistantShards());
       lastMaintenanceMillis = nowMillis;
       sendDigest(nowMillis);
       // A source that has since got every tombstone, as a new standby does, can complete the shard.
@@ -354,6 +359,19 @@ final class OutboundStream {
     }
     frames.sendDueFrames(isRecovering, subscriberCount, nowMillis);
     records.sendDueMessages(nowMillis);
+  }
+
+  private BitSet findDistantShards() {
+    BitSet shards = new BitSet();
+    for (int shard : subscriptions.keySet()) {
+      Grant grant = view.getGrant(shard);
+      if (grant != null
+          && view.getLinkDelayMillis(grant.owner().postId()) >= MIN_LONG_DELAY_MILLIS) {
+        String ownerName = view.getRoster().getPost(grant.owner().postId()).name();
+        shards.set(shard, !settings.shardMap().isHomeShard(shard, ownerName));
+      }
+    }
+    return shards;
   }
 
   /** Returns whether the shard is not yet seeded, or not yet current here after a restart. */

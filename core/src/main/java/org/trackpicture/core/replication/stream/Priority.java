@@ -35,7 +35,7 @@ enum Priority {
 
   /** Returns the group of the codec in which the track's next change is expected. */
   int getCodecGroup() {
-    return (this == URGENT || this == CATCH_UP ? ROUTINE : this).ordinal() + 1;
+    return (this == NARROW ? NARROW : isWatched() ? WIDE : ROUTINE).ordinal() + 1;
   }
 
   /**

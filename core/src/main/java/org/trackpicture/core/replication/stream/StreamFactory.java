@@ -126,15 +126,6 @@ public final class StreamFactory {
       int peerId, HandshakeMessage.Started started, TrackEncoder encoder, SlotShards slotShards) {
     RecordSender records = new RecordSender(counters, settings, links, view, peerId, started);
     return new OutboundStream(
-        clock,
-        counters,
-        settings.precision(),
-        links,
-        view,
-        this,
-        replica,
-        records,
-        encoder,
-        slotShards);
+        clock, counters, settings, links, view, this, replica, records, encoder, slotShards);
   }
 }

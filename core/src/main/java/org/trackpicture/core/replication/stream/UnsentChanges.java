@@ -2,6 +2,7 @@ package org.trackpicture.core.replication.stream;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,6 +73,10 @@ final class UnsentChanges {
 
   void setCursor(Frame.Cursor cursor) {
     backlog.setCursor(cursor);
+  }
+
+  void setDistantShards(BitSet shards) {
+    backlog.setDistantShards(shards);
   }
 
   /** Compares the changes since the last call with the {@code linkByteCount} of that time. */
@@ -228,8 +233,8 @@ final class UnsentChanges {
     List<TrackState> states = new ArrayList<>(statesById.values());
     Backlog.Group group = selection.group();
     Frame.Cursor cursor =
-        selection.isSweep() ? new Frame.Cursor(group.priority, group.sweep.getCursorSlot()) : null;
-    Batch batch = encodeStates(states, group.priority.getCodecGroup(), cursor, clusterMillis);
+        selection.isSweep() ? new Frame.Cursor(group.index, group.sweep.getCursorSlot()) : null;
+    Batch batch = encodeStates(states, group.getCodecGroup(), cursor, clusterMillis);
     backlog.recordFrame(selection, batch.encodedStates().length, states.size());
     if (selection.isSweep()) {
       sweepEstimate.addFrame(batch.encodedStates().length, states.size());
