@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.lab.simulator.FederationSimulation;
 import org.trackpicture.lab.simulator.LivenessSimulation;
 import org.trackpicture.lab.simulator.SeedRunner;
 import org.trackpicture.lab.simulator.Simulation;
@@ -45,6 +46,9 @@ final class LabSimulateCommand implements Callable<Integer> {
       description = "Fail one post per seed, also partly, and require every shard to keep saving.")
   private boolean checksLiveness;
 
+  @Option(names = "--federation", description = "Run two or three federated clusters per seed.")
+  private boolean isFederated;
+
   private final Map<String, Integer> failureCountsByName = new TreeMap<>();
   private long completedCount;
   private long simulatedMillis;
@@ -77,6 +81,7 @@ final class LabSimulateCommand implements Callable<Integer> {
   }
 
   private Simulation.Outcome runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    if (isFederated) return FederationSimulation.runSeed(seed, traceOutput);
     return checksLiveness
         ? LivenessSimulation.runSeed(seed, traceOutput)
         : Simulation.runSeed(seed, traceOutput);

@@ -1,7 +1,9 @@
 package org.trackpicture.core.cluster;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.ByteReader;
@@ -19,13 +21,24 @@ public record Roster(
     List<RosterPost> posts,
     List<String> revokedCredentials,
     History history,
-    int clusterVersion) {
+    int clusterVersion,
+    List<Federate> federates) {
   /** Precedes the tagged fields. Data formats 1 to 3 start with the version, which is never 0. */
   private static final int TAGGED_MARKER = 0;
 
   public Roster {
     posts = List.copyOf(posts);
     revokedCredentials = List.copyOf(revokedCredentials);
+  }
+
+  /** Creates a roster without federates. */
+  public Roster(
+      int version,
+      List<RosterPost> posts,
+      List<String> revokedCredentials,
+      History history,
+      int clusterVersion) {
+    this(version, posts, revokedCredentials, history, clusterVersion, List.of());
   }
 
   /** Creates a roster of a new cluster, which has no history id yet. */
@@ -35,13 +48,41 @@ public record Roster(
 
   public Roster withMembers(
       int newVersion, List<RosterPost> newPosts, List<String> newRevokedCredentials) {
-    return new Roster(newVersion, newPosts, newRevokedCredentials, history, clusterVersion);
+    return new Roster(
+        newVersion, newPosts, newRevokedCredentials, history, clusterVersion, federates);
+  }
+
+  /** Returns the next roster, or this one if it has {@code federate} already. */
+  public Roster withFederate(Federate federate) {
+    Map<String, Federate> federatesByName = new TreeMap<>();
+    federates.forEach(held -> federatesByName.put(held.name(), held));
+    return federate.equals(federatesByName.put(federate.name(), federate))
+        ? this
+        : new Roster(
+            version + 1,
+            posts,
+            revokedCredentials,
+            history,
+            clusterVersion,
+            List.copyOf(federatesByName.values()));
+  }
+
+  public @Nullable Federate findFederate(String name) {
+    return federates.stream()
+        .filter(federate -> federate.name().equals(name))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the first roster of {@code newHistory}, which has this one's members. */
   public Roster withHistory(History newHistory) {
     return new Roster(
-        newHistory.firstRosterVersion(), posts, revokedCredentials, newHistory, clusterVersion);
+        newHistory.firstRosterVersion(),
+        posts,
+        revokedCredentials,
+        newHistory,
+        clusterVersion,
+        federates);
   }
 
   public RosterPost getPost(int postId) {

@@ -13,7 +13,7 @@ public record Claim(Field field, Object value, long statedAtMillis, long firstKn
 
   static final Comparator<Claim> KEY_ORDER = Comparator.comparing(Claim::field);
 
-  static Claim createClaim(Field field, Object value, long timeMillis) {
+  public static Claim createClaim(Field field, Object value, long timeMillis) {
     return new Claim(field, value, timeMillis, Field.isKnown(value) ? timeMillis : NEVER);
   }
 

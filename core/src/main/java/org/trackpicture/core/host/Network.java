@@ -28,4 +28,7 @@ public interface Network {
 
   /** Fetches the roster of a member of another history, and passes it to {@code learnRoster}. */
   default void requestRoster(int peerId) {}
+
+  /** Sends to the gateway of a federate in the roster that has {@code publicKey}. */
+  default void sendFederateDatagram(String publicKey, byte[] datagram) {}
 }

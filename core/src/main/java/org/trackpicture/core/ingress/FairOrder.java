@@ -3,6 +3,7 @@ package org.trackpicture.core.ingress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.track.Request;
 
 /**
@@ -13,6 +14,9 @@ import org.trackpicture.core.track.Request;
 public final class FairOrder {
   /** Operators' decisions precede all other work. */
   public static final long DECISION_RANK = -1;
+
+  /** A federate's tracks follow all other work. */
+  private static final long IMPORT_RANK = Long.MAX_VALUE;
 
   private final Map<String, Long> nextRanksByClient = new HashMap<>();
   private long servedRank;
@@ -26,13 +30,16 @@ public final class FairOrder {
     if (areDecisions(requests)) {
       return DECISION_RANK;
     }
+    if (Scope.isFederateSource(clientId)) {
+      return IMPORT_RANK;
+    }
     long rank = Math.max(servedRank, nextRanksByClient.getOrDefault(clientId, 0L));
     nextRanksByClient.put(clientId, rank + requests.size());
     return rank;
   }
 
   public void onServed(long rank) {
-    servedRank = Math.max(servedRank, rank);
+    servedRank = rank == IMPORT_RANK ? servedRank : Math.max(servedRank, rank);
   }
 
   /** Forgets the clients. Call it when no work waits. */

@@ -16,11 +16,16 @@ final class ChannelAssembler {
   private record Pending(long sequence, byte[] bytes) {}
 
   private final Map<Long, Pending> pendingByPreviousSequence = new HashMap<>();
+  private final int maxMessageBytes;
   private long lastSequence;
   private int length;
   private int lengthShift;
   private byte @Nullable [] message;
   private int messageOffset;
+
+  ChannelAssembler(int maxMessageBytes) {
+    this.maxMessageBytes = maxMessageBytes;
+  }
 
   /**
    * Adds the chunk of segment {@code sequence} and passes each completed message to {@code output}.
@@ -66,13 +71,14 @@ final class ChannelAssembler {
 
   private void consumeLengthByte(byte value) {
     length |= (value & 0x7F) << lengthShift;
-    if (value >= 0) {
+    if (length > maxMessageBytes || (value < 0 && lengthShift == MAX_LENGTH_SHIFT)) {
+      throw new MalformedDataException("message length exceeds " + maxMessageBytes + " bytes");
+    } else if (value >= 0) {
       message = new byte[length];
       messageOffset = 0;
       length = 0;
       lengthShift = 0;
-    } else if (lengthShift == MAX_LENGTH_SHIFT) {
-      throw new MalformedDataException("message length exceeds " + MAX_MESSAGE_BYTES + " bytes");
+
     } else {
       lengthShift += 7;
     }

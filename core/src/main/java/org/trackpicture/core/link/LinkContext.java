@@ -25,4 +25,5 @@ record LinkContext(
     Supplier<ClockReading> ownClockReading,
     IntUnaryOperator intermediateSelector,
     IntFunction<Peer> peersById,
+    IntSupplier maxMessageBytes,
     short processId) {}

@@ -37,6 +37,7 @@ public final class LinkLayer implements Links {
   private final LocalBearers bearers;
   private Roster roster;
   private int historyTag;
+  private int maxMessageBytes = ChannelAssembler.MAX_MESSAGE_BYTES;
   private ClockReading ownClockReading;
   private long nowMillis;
   private long activeMillis;
@@ -98,6 +99,7 @@ public final class LinkLayer implements Links {
             () -> ownClockReading,
             this::selectIntermediate,
             peerId -> getLink(peerId).peer,
+            () -> maxMessageBytes,
             (short) clock.getWallMillis());
     applyBearers();
   }
@@ -194,6 +196,11 @@ public final class LinkLayer implements Links {
       }
     }
     bearers.updateCurrent(activeMillis);
+  }
+
+  /** Lowers the limit for a received message, before the first session. */
+  public void setMaxMessageBytes(int maxMessageBytes) {
+    this.maxMessageBytes = maxMessageBytes;
   }
 
   /** Only posts with equal tags open sessions. Returns whether a change has ended all sessions. */

@@ -19,9 +19,9 @@ final class SegmentReceiver {
   private final ArrayDeque<Message> messages = new ArrayDeque<>();
   private long firstMissing = 1;
 
-  SegmentReceiver(TrafficCounters counters) {
+  SegmentReceiver(TrafficCounters counters, int maxMessageBytes) {
     this.counters = counters;
-    Arrays.setAll(assemblers, unused -> new ChannelAssembler());
+    Arrays.setAll(assemblers, unused -> new ChannelAssembler(maxMessageBytes));
   }
 
   void addSegment(Segment segment) {

@@ -49,7 +49,7 @@ final class Session {
   Session(LinkContext context, Peer peer) {
     this.context = context;
     this.peer = peer;
-    inbound = new SegmentReceiver(context.counters());
+    inbound = new SegmentReceiver(context.counters(), context.maxMessageBytes().getAsInt());
     outbound = new SegmentSender(context.counters());
     feedback = new FeedbackSchedule(peer);
     composer = new DatagramComposer(context, peer, inbound, outbound, feedback);

@@ -44,7 +44,8 @@ public enum MessageType {
   HISTORY_QUERY(Channel.REQUEST),
   HISTORY_CHUNK(Channel.REQUEST),
   HISTORY_STATEMENT(Channel.CONTROL),
-  REVOCATION(Channel.CONTROL);
+  REVOCATION(Channel.CONTROL),
+  FEDERATE_STATUS(Channel.REQUEST);
 
   final Channel channel;
 

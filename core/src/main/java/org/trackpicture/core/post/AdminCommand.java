@@ -3,6 +3,7 @@ package org.trackpicture.core.post;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Bearer;
+import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.cluster.RosterPost;
 
 /** An administrator's request. Any post accepts it. */
@@ -53,6 +54,12 @@ public sealed interface AdminCommand {
    * @param lostPostNames unless empty, exactly the posts that must be unreachable
    */
   record ForceRoster(List<String> lostPostNames, boolean isDryRun) implements AdminCommand {}
+
+  /** Adds {@code federate}, or replaces the one with its name. */
+  record SetFederate(Federate federate) implements AdminCommand {}
+
+  /** Ends the exchange with a federate, and retracts its tracks. */
+  record RevokeFederate(String name) implements AdminCommand {}
 
   /** Raises the cluster version. Only {@code excludedPostNames} may lack support for it. */
   record FinalizeUpgrade(List<String> excludedPostNames) implements AdminCommand {}

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.ConsensusFactory;
 import org.trackpicture.core.consensus.Decree;
+import org.trackpicture.core.federation.Federation;
+import org.trackpicture.core.federation.LocalCluster;
 import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Compressor;
@@ -79,6 +82,7 @@ public final class Post {
   private final RevocationGossip revocationGossip;
   private final StatusReporter statusReporter;
   private final UnsavedFactsExchange unsavedFacts;
+  private final Federation federation;
   private final Interval refreshInterval = new Interval();
   private boolean restored;
   private boolean hasStarted;
@@ -202,6 +206,18 @@ public final class Post {
     unsavedFacts =
         new UnsavedFactsExchange(
             clock, links, messenger, membership, host.listener()::onUnsavedFacts);
+    federation =
+        new Federation(
+            new LocalCluster(
+                clock,
+                random,
+                host.network(),
+                counters,
+                settings,
+                membership,
+                dissemination,
+                ingress),
+            messenger);
     new ForwardReceiver(clock, settings, messenger, localPost, membership, ownership, ingress)
         .registerHandlers();
     messenger.registerHandler(
@@ -220,6 +236,13 @@ public final class Post {
   public void onDatagram(int peerId, BearerPair pair, byte[] datagram) {
     if (!halted) {
       links.onDatagram(peerId, pair, datagram);
+    }
+  }
+
+  /** Takes a datagram that the host has authenticated with the key of a federate's gateway. */
+  public void onFederateDatagram(String publicKey, byte[] datagram) {
+    if (!halted) {
+      federation.onDatagram(publicKey, datagram);
     }
   }
 
@@ -284,6 +307,7 @@ public final class Post {
       writeCheckpointIfDue();
     }
     mergeCoordinator.runDueTasks(nowMillis);
+    federation.runDueTasks();
     ingress.runDueTasks();
     unsavedFacts.runDueTasks();
     messenger.dispatchLocalMessages();
@@ -356,6 +380,11 @@ public final class Post {
     unsavedFacts.setCompressor(compressor);
   }
 
+  /** Sets the function that returns the well-formed part of an imported alert's CoT detail. */
+  public void setDetailFilter(UnaryOperator<String> detailFilter) {
+    federation.setDetailFilter(detailFilter);
+  }
+
   public void shareUnsavedFacts(UnsavedFactsExchange.Entry entry) {
     unsavedFacts.putEntry(entry);
   }
@@ -415,7 +444,8 @@ public final class Post {
     return statusReporter.getStatus(
         consensus.getConflictingPeerIds(),
         historyExchange.getStatus(),
-        ingress.getTrackLimitMonitor().getThrottledSources(clock.getMonotonicMillis()));
+        ingress.getTrackLimitMonitor().getThrottledSources(clock.getMonotonicMillis()),
+        federation.getStatuses());
   }
 
   public long getClusterTimeMillis() {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.federation.FederateStatus;
 import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.ingress.TrackLimitMonitor;
 import org.trackpicture.core.replication.PictureStatus;
@@ -41,6 +42,7 @@ public record PostStatus(
     HistoryStatus history,
     @Nullable DiskRecovery diskRecovery,
     List<TrackLimitMonitor.ThrottledSource> throttledSources,
+    List<FederateStatus> federates,
     Map<String, Long> counters) {
   /**
    * Returns this snapshot as it stands after {@code elapsedMillis} in which the post did nothing.
@@ -113,6 +115,7 @@ public record PostStatus(
         history,
         diskRecovery,
         throttledSources,
+        federates,
         newCounters);
   }
 

@@ -1,17 +1,21 @@
 package org.trackpicture.core.post;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.trackpicture.core.cluster.Bearer;
+import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 
 /** The roster that an administrator's command leads to. */
 final class RosterChanges {
   private static final int MIN_MEMBER_COUNT = 2;
+  private static final int MAX_FEDERATE_COUNT = 64;
 
   private RosterChanges() {}
 
@@ -21,6 +25,17 @@ final class RosterChanges {
    * @throws IllegalArgumentException if the command is not valid for {@code roster}
    */
   static Roster applyCommand(Roster roster, AdminCommand command) {
+    if (command instanceof AdminCommand.SetFederate change) {
+      checkFederate(roster, change.federate());
+      return roster.withFederate(change.federate());
+    }
+    if (command instanceof AdminCommand.RevokeFederate revoke) {
+      Federate federate = roster.findFederate(revoke.name());
+      if (federate == null) {
+        throw new IllegalArgumentException("federate " + revoke.name() + " is not in the roster");
+      }
+      return roster.withFederate(federate.toRevoked());
+    }
     List<RosterPost> posts = new ArrayList<>(roster.posts());
     List<String> revokedCredentials = new ArrayList<>(roster.revokedCredentials());
     if (command instanceof AdminCommand.AddPost add
@@ -90,6 +105,31 @@ final class RosterChanges {
           "start or retire post " + pendingVoter.get().name() + " before you add another voter");
     }
     return post.toPendingVoter();
+  }
+
+  private static void checkFederate(Roster roster, Federate federate) {
+    for (String postName : federate.localGatewayNames()) {
+      if (getPost(roster, postName).retired()) {
+        throw new IllegalArgumentException("gateway " + postName + " is retired");
+      }
+    }
+    List<Federate> others =
+        roster.federates().stream().filter(other -> !other.name().equals(federate.name())).toList();
+    if (others.size() >= MAX_FEDERATE_COUNT) {
+      throw new IllegalArgumentException(
+          "the roster has reached its limit of " + MAX_FEDERATE_COUNT + " federates");
+    }
+    Set<String> usedKeys = new HashSet<>();
+    roster.posts().forEach(post -> usedKeys.add(post.publicKey()));
+    others.forEach(other -> other.gateways().forEach(gateway -> usedKeys.add(gateway.publicKey())));
+    for (Federate.Gateway gateway : federate.gateways()) {
+      if (!usedKeys.add(gateway.publicKey())) {
+        throw new IllegalArgumentException(
+            "the key of gateway "
+                + gateway.name()
+                + " belongs to a post of this cluster or to another gateway");
+      }
+    }
   }
 
   private static List<Bearer> changeBearers(RosterPost post, AdminCommand.SetBearer change) {

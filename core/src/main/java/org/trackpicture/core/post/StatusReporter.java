@@ -10,6 +10,7 @@ import org.trackpicture.core.cluster.GrantTable;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.federation.FederateStatus;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.RecordLog;
@@ -157,7 +158,8 @@ final class StatusReporter {
   PostStatus getStatus(
       List<Integer> conflictingPeerIds,
       HistoryStatus historyStatus,
-      List<TrackLimitMonitor.ThrottledSource> throttledSources) {
+      List<TrackLimitMonitor.ThrottledSource> throttledSources,
+      List<FederateStatus> federates) {
     long clusterTimeMillis = membership.getClusterTimeMillis();
     Roster roster = localPost.getRoster();
     return new PostStatus(
@@ -179,6 +181,7 @@ final class StatusReporter {
         historyStatus,
         diskRecoveryMonitor.findRecovery(),
         throttledSources,
+        federates,
         counters.getSnapshot());
   }
 

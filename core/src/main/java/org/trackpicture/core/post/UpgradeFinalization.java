@@ -60,6 +60,7 @@ record UpgradeFinalization(
         roster.posts(),
         roster.revokedCredentials(),
         roster.history(),
-        nextVersion);
+        nextVersion,
+        roster.federates());
   }
 }

@@ -68,6 +68,7 @@ public final class Dissemination {
 
   private List<TrackFilter> watchedFilters = List.of();
   private long clusterOffsetMillis;
+  private Consumer<TrackState> changeListener = state -> {};
 
   private long nextRoleCheckMillis;
   private long nextCollectionMillis;
@@ -135,6 +136,7 @@ public final class Dissemination {
     @Override
     public void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous) {
       observationHistory.addState(state);
+      changeListener.accept(state);
       shown.onChanged(replica, entry, state, previous);
       streams.onChanged(entry, state, previous, inputMillis);
     }
@@ -310,6 +312,11 @@ public final class Dissemination {
 
   /** Returns this post's relay, or -1. */
   /** Returns the number of tracks and tombstones in the replica. */
+  /** {@code listener} gets each new state of the replica. */
+  public void setChangeListener(Consumer<TrackState> listener) {
+    changeListener = listener;
+  }
+
   public int getEntryCount() {
     return replica.getEntryCount();
   }

@@ -21,7 +21,7 @@ import org.trackpicture.core.track.Result;
 final class SimulatedCluster {
   private static final int BOOTSTRAP_POLL_MILLIS = 100;
 
-  final Scheduler scheduler = new Scheduler();
+  final Scheduler scheduler;
   final SimulatedNetwork network = new SimulatedNetwork();
   final ClusterLayout layout;
   final ClusterSettings settings;
@@ -39,6 +39,9 @@ final class SimulatedCluster {
 
   /** Whether an administrator bootstraps the cluster. Clear it before the simulation runs. */
   boolean bootstrapsItself = true;
+
+  /** Carries the datagrams to other clusters. */
+  @Nullable SimulatedFederation federation;
 
   private final SplittableRandom random;
   private int maxBackgroundMillis;
@@ -66,6 +69,17 @@ final class SimulatedCluster {
       Roster roster,
       long seed,
       @Nullable Consumer<String> traceOutput) {
+    this(new Scheduler(), layout, settings, roster, seed, traceOutput);
+  }
+
+  SimulatedCluster(
+      Scheduler scheduler,
+      ClusterLayout layout,
+      ClusterSettings settings,
+      Roster roster,
+      long seed,
+      @Nullable Consumer<String> traceOutput) {
+    this.scheduler = scheduler;
     this.layout = layout;
     this.traceOutput = traceOutput;
     random = new SplittableRandom(seed);

@@ -194,6 +194,16 @@ final class SimulatedProcess {
     }
   }
 
+  void onFederateDatagram(String publicKey, byte[] datagram) {
+    if (queuedInputs.size() < SOCKET_BUFFER_DATAGRAMS) {
+      handleInput(
+          () -> {
+            machine.processor.addWork(SimulatedProcessor.DATAGRAM_MICROS);
+            post.onFederateDatagram(publicKey, datagram);
+          });
+    }
+  }
+
   /** Computes only at completion, which exposes a computation that reads mutable data. */
   private void runInBackground(Runnable computation, Runnable onCompletion) {
     scheduler.scheduleAfterMillis(
@@ -282,6 +292,15 @@ final class SimulatedProcess {
     @Override
     public void sendDatagram(int peerId, BearerPair pair, byte[] datagram) {
       SimulatedProcess.this.sendDatagram(peerId, pair, datagram);
+    }
+
+    @Override
+    public void sendFederateDatagram(String publicKey, byte[] datagram) {
+      SimulatedFederation federation = cluster.federation;
+      if (!isStopped && federation != null) {
+        machine.processor.addWork(SimulatedProcessor.DATAGRAM_MICROS);
+        scheduler.applyEffect(() -> federation.sendDatagram(cluster, machine, publicKey, datagram));
+      }
     }
 
     /** The transport's own packets are represented by a delay, and fail across a cut. */

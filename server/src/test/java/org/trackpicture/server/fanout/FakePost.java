@@ -211,6 +211,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
         historyStatus,
         diskRecovery,
         List.of(),
+        List.of(),
         Map.of("stale_epoch_messages", 7L));
   }
 

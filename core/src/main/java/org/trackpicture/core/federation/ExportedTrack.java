@@ -1,0 +1,98 @@
+package org.trackpicture.core.federation;
+
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.Position;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.RecordCodec;
+
+/**
+ * One state of a track in the stream to a federate. It is coded against the track's previous state
+ * in that stream, so a move takes about 12 bytes. Unlike the track codec, the format cannot expand,
+ * so the link's rate bounds the work that a federate can cause.
+ *
+ * @param id in the exporting cluster
+ * @param position null unless it is from one of that cluster's own sources. It names no source.
+ */
+record ExportedTrack(String id, Statement statement, @Nullable Position position) {
+  private static final int HAS_STATEMENT = 1;
+  private static final int HAS_POSITION = 2;
+  private static final int HAS_QUALITY = 4;
+  private static final Position ORIGIN =
+      new Position(new Observation(0, 0, 0, 0, 0, 0), Quality.NONE, "", 0, true);
+
+  void writeTo(@Nullable ExportedTrack previous, ByteWriter writer) {
+    Position base = getBasePosition(previous);
+    boolean hasStatement = previous == null || !statement.equals(previous.statement);
+    boolean hasQuality =
+        position != null
+            && (!position.quality().equals(base.quality())
+                || position.enteredAtMillis() != base.enteredAtMillis()
+                || position.hasFix() != base.hasFix());
+    if (previous == null) {
+      writer.writeString(id);
+    }
+    writer.writeByte(
+        (hasStatement ? HAS_STATEMENT : 0)
+            | (position != null ? HAS_POSITION : 0)
+            | (hasQuality ? HAS_QUALITY : 0));
+    if (hasStatement) {
+      RecordCodec.write(statement, writer);
+    }
+    if (position == null) {
+      return;
+    }
+    Observation next = position.observation();
+    Observation last = base.observation();
+    writer.writeSigned(next.time() - last.time());
+    writeDifference(next.latitude() - last.latitude(), writer);
+    writeDifference(next.longitude() - last.longitude(), writer);
+    writeDifference(next.altitude() - last.altitude(), writer);
+    writeDifference(next.speed() - last.speed(), writer);
+    writeDifference(next.course() - last.course(), writer);
+    if (hasQuality) {
+      position.quality().writeTo(writer);
+      writer.writeSigned(position.enteredAtMillis()).writeBoolean(position.hasFix());
+    }
+  }
+
+  /** A difference from or to {@link Observation#UNKNOWN} wraps around, as the reader's sum does. */
+  private static void writeDifference(int difference, ByteWriter writer) {
+    writer.writeSigned(difference);
+  }
+
+  static ExportedTrack readFrom(@Nullable ExportedTrack previous, ByteReader reader) {
+    String id = previous == null ? reader.readString() : previous.id;
+    int flags = reader.readByte();
+    Statement statement =
+        previous == null || (flags & HAS_STATEMENT) != 0
+            ? RecordCodec.read(reader, Statement.class)
+            : previous.statement;
+    if ((flags & HAS_POSITION) == 0) {
+      return new ExportedTrack(id, statement, null);
+    }
+    Position base = getBasePosition(previous);
+    Observation last = base.observation();
+    Observation next =
+        new Observation(
+            last.time() + reader.readSigned(),
+            last.latitude() + (int) reader.readSigned(),
+            last.longitude() + (int) reader.readSigned(),
+            last.altitude() + (int) reader.readSigned(),
+            last.speed() + (int) reader.readSigned(),
+            last.course() + (int) reader.readSigned());
+    return new ExportedTrack(
+        id,
+        statement,
+        (flags & HAS_QUALITY) == 0
+            ? new Position(next, base.quality(), "", base.enteredAtMillis(), base.hasFix())
+            : new Position(
+                next, Quality.readFrom(reader), "", reader.readSigned(), reader.readBoolean()));
+  }
+
+  private static Position getBasePosition(@Nullable ExportedTrack previous) {
+    return previous == null || previous.position == null ? ORIGIN : previous.position;
+  }
+}

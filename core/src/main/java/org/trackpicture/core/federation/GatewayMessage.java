@@ -1,0 +1,30 @@
+package org.trackpicture.core.federation;
+
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Precision;
+
+/**
+ * The only message between the gateways of two clusters.
+ *
+ * @param isReady whether the sender has a current picture and a quorum
+ * @param subscription the number of the stream that the sender asks for, or 0 for none. A new
+ *     number starts with every exported track.
+ * @param maxTrackCount the sender's quota, beyond which only alerts are exported
+ */
+record GatewayMessage(boolean isReady, int subscription, int maxTrackCount, @Nullable Frame frame) {
+  /**
+   * The next part of the stream that the receiver has asked for.
+   *
+   * @param isComplete whether the stream has now had every exported track
+   * @param lagMillis how far the stream is behind the saved tracks
+   * @param withheldCount the tracks that the receiver's quota excludes
+   * @param tracks each {@link ExportedTrack} after its number in the stream
+   */
+  record Frame(
+      int subscription,
+      Precision precision,
+      boolean isComplete,
+      long lagMillis,
+      int withheldCount,
+      byte[] tracks) {}
+}

@@ -1,0 +1,370 @@
+package org.trackpicture.core.federation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.Federate;
+import org.trackpicture.core.facts.FederatedFacts;
+import org.trackpicture.core.facts.Position;
+import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.facts.SourceFacts;
+import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.ingress.Ingress;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.ByteReader;
+
+/**
+ * Holds the newest state of each track of one stream from a federate, and submits it to its owner
+ * until it is saved. A move is an ordinary report. An audit compares the picture with the stream,
+ * so that it also becomes right after another gateway's imports, or a stream that has ended.
+ */
+final class Importer {
+  private static final int MAX_BURST_MILLIS = 250;
+
+  /** A request that was submitted this long ago is in the picture, or has failed. */
+  private static final int SETTLING_MILLIS = TimeBase.RESULT_BOUND_MILLIS;
+
+  private static final Set<RefusalReason> FINAL_REASONS =
+      Set.of(RefusalReason.INVALID, RefusalReason.TOO_OLD, RefusalReason.IMPLAUSIBLE);
+
+  private static final class Entry {
+    final String id;
+    @Nullable ExportedTrack received;
+    Statement statement = Statement.RETRACTION;
+    @Nullable Position position;
+    boolean needsFacts;
+    boolean isAdmitted;
+    boolean isRefused;
+
+    /** The fields that this importer has claimed. */
+    int fieldMask;
+
+    /** The cluster time that orders the last submitted statement. */
+    long statedAtMillis;
+
+    long submittedAtMillis;
+    long queuedAtMillis;
+
+    Entry(String id) {
+      this.id = id;
+    }
+  }
+
+  final int subscription;
+  private final LocalCluster cluster;
+  private final Federate federate;
+  private final UnaryOperator<String> detailFilter;
+  private final String source;
+  private final Map<Long, Entry> entriesByNumber = new HashMap<>();
+  private final Map<String, Entry> entriesById = new HashMap<>();
+  private final Set<Entry> waitingAlerts = new LinkedHashSet<>();
+  private final Set<Entry> waitingTracks = new LinkedHashSet<>();
+  private final Set<Entry> failedTracks = new LinkedHashSet<>();
+  private final Interval retryInterval = new Interval();
+
+  /** The tracks and tombstones that this federate has moved last. */
+  private final int[] heldCountsByShard;
+
+  private int heldCount;
+  private int auditedShard;
+  private int submittedCount;
+  private int refusedCount;
+  private int withheldCount;
+  private boolean isComplete;
+  private long streamAsOfMillis;
+  private long creditMillis;
+
+  /** The importer of a revoked federate gets no frame, and so retracts all its tracks. */
+  Importer(
+      LocalCluster cluster,
+      Federate federate,
+      int subscription,
+      UnaryOperator<String> detailFilter) {
+    this.cluster = cluster;
+    this.federate = federate;
+    this.subscription = subscription;
+    this.detailFilter = detailFilter;
+    source = Scope.FEDERATE_PREFIX + federate.name();
+    heldCountsByShard = new int[cluster.settings().getShardCount()];
+    for (int shard = 0; shard < heldCountsByShard.length; shard++) {
+      auditShard(shard, 0);
+    }
+    isComplete = federate.isRevoked();
+  }
+
+  /** {@code sentAtMillis} is in this post's monotonic time. */
+  void onFrame(GatewayMessage.Frame frame, long sentAtMillis) {
+    ByteReader reader = new ByteReader(frame.tracks());
+    while (reader.hasRemaining()) {
+      long number = reader.readUnsigned();
+      Entry entry = entriesByNumber.remove(number);
+      ExportedTrack previous = entry == null ? null : entry.received;
+      ExportedTrack track = ExportedTrack.readFrom(previous, reader);
+      if (entry == null) {
+        entry =
+            entriesById.computeIfAbsent(
+                ImportRules.convertId(track.id(), federate, cluster.view().getRoster().federates()),
+                Entry::new);
+      }
+      if (previous == null || !track.statement().equals(previous.statement())) {
+        // A new entry's statement can be in the picture already, from an earlier stream.
+        entry.needsFacts |= entry.received != null;
+        entry.statement = ImportRules.checkStatement(track.statement(), detailFilter);
+      }
+      entry.received = track;
+      entry.position =
+          track.position() == null || !entry.statement.isSupported()
+              ? null
+              : ImportRules.convertPosition(
+                  track.position(), frame.precision(), cluster.settings().precision(), source);
+      if (entry.statement.isSupported()) {
+        entriesByNumber.put(number, entry);
+      }
+      queueEntry(entry, sentAtMillis);
+      // Retracted tracks stay until that is saved, so a federate that floods reaches this limit
+      // too.
+      ImportRules.require(
+          Math.max(entriesById.size(), entriesByNumber.size())
+              <= 4L * federate.quota().maxTrackCount(),
+          "the stream exceeds the quota");
+    }
+    isComplete |= frame.isComplete();
+    withheldCount = frame.withheldCount();
+    streamAsOfMillis = sentAtMillis - Math.max(0, Math.min(frame.lagMillis(), Integer.MAX_VALUE));
+  }
+
+  private void queueEntry(Entry entry, long nowMillis) {
+    if (!failedTracks.contains(entry)
+        && (entry.statement.hasAlert() ? waitingAlerts : waitingTracks).add(entry)) {
+      entry.queuedAtMillis = nowMillis;
+    }
+  }
+
+  /** Call it once per {@link TimeBase#REFRESH_INTERVAL_MILLIS} while the stream is current. */
+  void auditNextShard(long nowMillis) {
+    auditedShard = (auditedShard + 1) % heldCountsByShard.length;
+    auditShard(auditedShard, nowMillis);
+  }
+
+  private void auditShard(int shard, long nowMillis) {
+    int count = 0;
+    for (TrackState state : cluster.picture().getTracks(shard)) {
+      count += state.attributes().source().equals(source) ? 1 : 0;
+      if (isComplete) {
+        auditTrack(state, nowMillis);
+      }
+    }
+    heldCount += count - heldCountsByShard[shard];
+    heldCountsByShard[shard] = count;
+  }
+
+  private void auditTrack(TrackState state, long nowMillis) {
+    TrackFacts held = state.attributes().facts().facts();
+    Entry entry = entriesById.get(state.id());
+    if (entry != null
+        && entry.statement.isSupported()
+        && nowMillis - entry.submittedAtMillis > SETTLING_MILLIS
+        && (!state.dropped() || FederatedFacts.isRetracted(held, Scope.ofSource(source)))
+        && !entry.statement.isHeldIn(held, source)) {
+      entry.needsFacts = true;
+      queueEntry(entry, nowMillis);
+    }
+    for (SourceFacts claims : held.sources()) {
+      if (!state.dropped()
+          && claims.source().equals(source)
+          && !FederatedFacts.isRetracted(held, claims.scope())) {
+        String id = claims.scope().trackId().isEmpty() ? state.id() : claims.scope().trackId();
+        if (!entriesById.containsKey(id)) {
+          queueEntry(entriesById.computeIfAbsent(id, Entry::new), nowMillis);
+        }
+      }
+    }
+  }
+
+  /** Submits the waiting tracks for which the quota has room. */
+  void submitTracks(long nowMillis) {
+    if (retryInterval.isDue(nowMillis, TimeBase.HEARTBEAT_MILLIS)) {
+      failedTracks.forEach(
+          entry -> (entry.statement.hasAlert() ? waitingAlerts : waitingTracks).add(entry));
+      failedTracks.clear();
+    }
+    long rate = federate.quota().maxUpdatesPerSecond();
+    creditMillis = Math.max(creditMillis, nowMillis - Math.max(MAX_BURST_MILLIS, 1000 / rate));
+    long maxCount =
+        Math.min(
+            (nowMillis - creditMillis) * rate / 1000,
+            rate * TimeBase.RESULT_BOUND_MILLIS / 1000 - submittedCount);
+    // Only the federate's own name has the lowest priority at the ingress.
+    int count = submitTracks(waitingAlerts, "alerts of " + source, maxCount, nowMillis);
+    count += submitTracks(waitingTracks, source, maxCount - count, nowMillis);
+    creditMillis += (count * 1000L + rate - 1) / rate;
+  }
+
+  private int submitTracks(Set<Entry> queue, String clientId, long maxCount, long nowMillis) {
+    List<Entry> entries = new ArrayList<>();
+    List<Request> requests = new ArrayList<>();
+    for (Iterator<Entry> waiting = queue.iterator();
+        waiting.hasNext() && requests.size() < maxCount; ) {
+      Entry entry = waiting.next();
+      waiting.remove();
+      Request request = createRequest(entry, nowMillis);
+      if (request != null) {
+        entries.add(entry);
+        requests.add(request);
+      }
+    }
+    if (!requests.isEmpty()) {
+      submittedCount += requests.size();
+      cluster.counters().getCounter("federation_imported_updates").add(requests.size());
+      cluster
+          .ingress()
+          .submitRequests(
+              clientId,
+              Ingress.TIMEOUT_MILLIS,
+              requests,
+              results -> {
+                submittedCount -= results.size();
+                for (int index = 0; index < results.size(); index++) {
+                  onResult(entries.get(index), requests.get(index), results.get(index));
+                }
+              });
+    }
+    return requests.size();
+  }
+
+  private @Nullable Request createRequest(Entry entry, long nowMillis) {
+    Statement statement = entry.statement;
+    TrackState state = cluster.picture().findTrack(entry.id);
+    TrackFacts held = state == null ? TrackFacts.NONE : state.attributes().facts().facts();
+    long clusterMillis = cluster.view().getClusterTimeMillis();
+    Position position = entry.position;
+    if (position != null
+        && !statement.hasAlert()
+        && cluster
+            .settings()
+            .isExpired(position.observation(), position.quality(), clusterMillis)) {
+      position = null;
+    }
+    if (statement.isSupported()
+        && (position == null ? state == null || state.isExpired() : !admitTrack(entry, state))) {
+      return null;
+    }
+    SourceFacts heldClaims = held.findSource(source);
+    boolean isFirst = entry.submittedAtMillis == 0;
+    boolean needsFacts =
+        entry.needsFacts
+            || !statement.isSupported()
+            || (isFirst
+                && (!statement.decisions().equals(TrackFacts.NONE)
+                    || (heldClaims != null && !statement.isHeldIn(held, source))));
+    entry.submittedAtMillis = isFirst ? nowMillis : entry.submittedAtMillis;
+    entry.fieldMask |= statement.values().getFieldMask();
+    if (position != null) {
+      entry.statedAtMillis =
+          Math.max(
+              entry.statedAtMillis,
+              cluster.settings().precision().toMillis(position.observation().time()));
+      if (!needsFacts
+          && statement.isReported()
+          && position.enteredAtMillis() == 0
+          && !statement.hasAlert()) {
+        return new Request.Report(
+            entry.id, position.observation(), source, statement.values(), position.quality());
+      }
+    }
+    if (heldClaims != null) {
+      heldClaims.claims().forEach(claim -> entry.fieldMask |= claim.field().getBit());
+      TrackFacts derived =
+          TrackFacts.deriveFacts(Objects.requireNonNull(state), cluster.settings());
+      entry.statedAtMillis =
+          Math.max(
+              entry.statedAtMillis,
+              FederatedFacts.getLastActiveMillis(derived, heldClaims.scope()));
+    }
+    // A sensor's clock can lead, and the owner would refuse a later time than it permits for that.
+    entry.statedAtMillis =
+        Math.min(
+            Math.max(entry.statedAtMillis + 1, clusterMillis),
+            clusterMillis + ClusterSettings.MAX_FUTURE_MILLIS);
+    entry.needsFacts = false;
+    entry.submittedAtMillis = nowMillis;
+    return new Request.Facts(
+        entry.id,
+        statement.createFacts(
+            source,
+            position,
+            entry.fieldMask,
+            entry.statedAtMillis,
+            cluster.settings().precision()));
+  }
+
+  /** Applies the quota to a track that the picture lacks. An alert can use twice as much. */
+  private boolean admitTrack(Entry entry, @Nullable TrackState state) {
+    if (state == null && !entry.isAdmitted) {
+      if (heldCount >= federate.quota().maxTrackCount() * (entry.statement.hasAlert() ? 2L : 1L)) {
+        setRefused(entry, true);
+        return false;
+      }
+      heldCount++;
+      heldCountsByShard[cluster.settings().shardMap().getShard(entry.id)]++;
+    }
+    entry.isAdmitted = true;
+    return true;
+  }
+
+  private void onResult(Entry entry, Request request, Result result) {
+    boolean isSaved = result instanceof Result.Saved || result instanceof Result.Superseded;
+    entry.needsFacts |= !isSaved && request instanceof Request.Facts;
+    setRefused(entry, result instanceof Result.Refused && entry.statement.isSupported());
+    if (!isSaved
+        && !(result instanceof Result.Refused refused
+            && FINAL_REASONS.contains(refused.reason()))) {
+      waitingTracks.remove(entry);
+      waitingAlerts.remove(entry);
+      failedTracks.add(entry);
+    } else if (!entry.statement.isSupported()
+        && !waitingTracks.contains(entry)
+        && !waitingAlerts.contains(entry)
+        && !failedTracks.contains(entry)) {
+      entriesById.remove(entry.id, entry);
+    }
+  }
+
+  private void setRefused(Entry entry, boolean isRefused) {
+    refusedCount += Boolean.compare(isRefused, entry.isRefused);
+    entry.isRefused = isRefused;
+  }
+
+  /**
+   * Returns the monotonic time up to which the federate's tracks are submitted, if there is one.
+   */
+  long getAsOfMillis() {
+    return Stream.of(waitingAlerts, waitingTracks, failedTracks)
+        .flatMap(queue -> queue.stream().limit(1))
+        .mapToLong(entry -> entry.queuedAtMillis)
+        .reduce(isComplete ? streamAsOfMillis : Long.MIN_VALUE, Math::min);
+  }
+
+  FederateStatus getStatus(int gatewayId, long lagMillis) {
+    return new FederateStatus(
+        federate.name(),
+        gatewayId,
+        lagMillis,
+        entriesByNumber.size(),
+        (int) Math.min(Integer.MAX_VALUE, (long) refusedCount + withheldCount));
+  }
+}
