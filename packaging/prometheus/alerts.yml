@@ -97,6 +97,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has shards that resumed from disks, which can be old copies"
           runbook: docs/operations.md#resumed_from_disks
+      - alert: TrackpictureFederateLost
+        expr: trackpicture_alarm{alarm="federate_lost"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets no tracks from a federate"
+          runbook: docs/operations.md#federate_lost
+      - alert: TrackpictureFederateLagging
+        expr: trackpicture_alarm{alarm="federate_lagging"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} shows a federate's tracks over 10 s late"
+          runbook: docs/operations.md#federate_lagging
+      - alert: TrackpictureFederateTracksRefused
+        expr: trackpicture_federate_refused_tracks > 0.05 * trackpicture_federate_tracks
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks more than 5% of the tracks of federate {{ $labels.federate }}"
+          runbook: docs/operations.md#federate_lagging
       - alert: TrackpicturePostDown
         expr: up{job="trackpicture"} == 0
         for: 1m

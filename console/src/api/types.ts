@@ -87,6 +87,8 @@ export interface TrackDetails extends TrackClaims {
   /** The position has only its time of receipt. */
   undated?: true;
   source?: string;
+  /** The federate from which the position is. */
+  origin?: string;
   dropped_at?: number;
   revived_at?: number;
 }
@@ -218,6 +220,16 @@ export interface PostStatus {
   shards: ShardEntry[];
   alarms: Alarm[];
   feeds: FeedEntry[];
+  federates: FederateEntry[];
+}
+
+export interface FederateEntry {
+  name: string;
+  /** The post that imports its tracks, or null if it is lost. */
+  gateway: string | null;
+  lag_ms: number;
+  track_count: number;
+  refused_track_count: number;
 }
 
 /** An omitted field is unchanged; null clears the operator's value. */

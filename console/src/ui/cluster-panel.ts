@@ -3,6 +3,7 @@ import type { PostEntry } from "../api/types";
 import type { ClusterEvent } from "./cluster-log";
 import {
   describeEvent,
+  describeFederate,
   describeFeed,
   describeLink,
   describePostState,
@@ -16,7 +17,7 @@ const POST_COLUMN_COUNT = 9;
 
 type MoveHandler = (postName: string, url: string) => void;
 
-/** Shows the cluster view: posts, recent events and this post's feeds. */
+/** Shows the cluster view: posts, recent events, federates and this post's feeds. */
 export function showCluster(
   session: PostSession,
   events: ClusterEvent[],
@@ -31,6 +32,9 @@ export function showCluster(
     (row, index) => showPost(row, status.posts[index], session, onMove),
   );
   showEntries("takeovers", events.map(describeEvent));
+  showEntries("federates", status.federates.map(describeFederate));
+  getElement("federate-section", HTMLElement).hidden =
+    status.federates.length === 0 || !isAnswering;
   showEntries("feeds", status.feeds.map(describeFeed));
   getElement("feed-section", HTMLElement).hidden = status.feeds.length === 0 || !isAnswering;
 }

@@ -1,11 +1,18 @@
-// Describes posts, cluster events and feeds. No DOM access.
+// Describes posts, cluster events, federates and feeds. No DOM access.
 
-import { LAG_LIMIT_MILLIS, type FeedEntry, type PostEntry, type PostStatus } from "../api/types";
+import {
+  LAG_LIMIT_MILLIS,
+  type FederateEntry,
+  type FeedEntry,
+  type PostEntry,
+  type PostStatus,
+} from "../api/types";
 import type { ClusterEvent } from "./cluster-log";
 import {
   capitalizeText,
   formatCount,
   formatInteger,
+  formatLag,
   formatName,
   formatRate,
   formatTime,
@@ -56,6 +63,17 @@ export function describeEvent(event: ClusterEvent): ListEntry {
   return [
     `${capitalizeText(reason)} ${source} ${capitalizeText(event.owner)}`,
     `${time} · ${formatCount(event.trackCount, "track")}`,
+  ];
+}
+
+export function describeFederate(federate: FederateEntry): ListEntry {
+  const name = capitalizeText(federate.name);
+  const lag = formatLag(federate.lag_ms);
+  if (federate.gateway === null) return [`${name} LOST`, `${lag} behind`];
+  const refusedCount = federate.refused_track_count;
+  return [
+    `${name} through ${capitalizeText(federate.gateway)}`,
+    `${formatCount(federate.track_count, "track")} · ${lag} behind${refusedCount > 0 ? ` · ${formatInteger(refusedCount)} refused` : ""}`,
   ];
 }
 

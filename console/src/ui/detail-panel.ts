@@ -9,6 +9,7 @@ import {
   setTextById,
 } from "./dom";
 import {
+  capitalizeText,
   formatBearing,
   formatDuration,
   formatInteger,
@@ -57,7 +58,8 @@ export function showDetails(track: TrackView, standbys: string[], timeMillis: nu
     marking: details.marking ?? "",
     squawk: details.squawk ?? "",
     "icao-address": details.icao_address?.toUpperCase() ?? "",
-    source: details.source ?? "",
+    origin: capitalizeText(details.origin ?? ""),
+    source: details.origin ? "" : (details.source ?? ""),
     "cot-type": details.cot_type ?? "",
     owner: track.owner,
     standbys: standbys.join(", ") || "none",

@@ -65,6 +65,7 @@ export function createStatus(change: Partial<PostStatus> = {}): PostStatus {
     shards: [],
     alarms: [],
     feeds: [],
+    federates: [],
     ...change,
   };
 }

@@ -3,9 +3,9 @@ import { test } from "node:test";
 import type { PostStatus, ShardEntry } from "../../src/api/types";
 import type { StreamHealth } from "../../src/picture/messages";
 import { ClusterLog } from "../../src/ui/cluster-log";
-import { describeEvent, describePostState } from "../../src/ui/cluster-text";
+import { describeEvent, describeFederate, describePostState } from "../../src/ui/cluster-text";
 import { getConditions, getPostCondition, type ConditionInputs } from "../../src/ui/conditions";
-import { formatDuration, formatMgrs } from "../../src/ui/format";
+import { formatDuration, formatLag, formatMgrs } from "../../src/ui/format";
 import { getMarks, getNotes } from "../../src/ui/track-text";
 import { formatViewState, parseViewState } from "../../src/ui/view-state";
 import { createPicture, createScene } from "../support/frames";
@@ -174,6 +174,33 @@ test("a view survives the URL", () => {
   const fragment =
     "#map=8.50/54.30000/-18.60000&bbox=179,-1,-179,1&domain=air,sea&affiliation=hostile&search=a%26b&sort=-age&ownerless=1&track=kestrel/%231&follow=1&cluster=1";
   assert.equal(formatViewState(parseViewState(fragment)), fragment);
+});
+
+test("a federate shows its lag, and a lost one has a banner", () => {
+  const federate = {
+    name: "bravo",
+    gateway: "osprey",
+    lag_ms: 400,
+    track_count: 2,
+    refused_track_count: 0,
+  };
+  assert.deepEqual(describeFederate(federate), [
+    "Bravo through Osprey",
+    `2 tracks · ${formatLag(400)} behind`,
+  ]);
+  assert.equal(describeFederate({ ...federate, gateway: null })[0], "Bravo LOST");
+  const alarm = {
+    alarm: "federate_lost",
+    detail: "federate bravo is not connected",
+    posts: [],
+    shards: [],
+    track_count: 0,
+  };
+  const banner = getConditions(createInputs({ alarms: [alarm] })).find(
+    ({ key }) => key === "federate_lost",
+  );
+  assert.equal(banner?.title, "Federate lost");
+  assert.equal(banner.detail, "Federate bravo is not connected.");
 });
 
 test("an invalid URL hides no track", () => {

@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "admin",
     description =
-        "Start the cluster, change the roster, drain a post, manage credentials, or force recovery.",
+        "Start the cluster, change the roster, drain a post, federate, manage credentials, or force recovery.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       BootstrapCommand.class,
@@ -20,6 +20,9 @@ import picocli.CommandLine.Command;
       ForceRosterCommand.class,
       RestoreCommand.class,
       SetAsideDataCommand.class,
+      FederateCommand.class,
+      RevokeFederateCommand.class,
+      WriteFederationFileCommand.class,
       DropSourceCommand.class,
       RevokeCommand.class,
       IssueTokenCommand.class,

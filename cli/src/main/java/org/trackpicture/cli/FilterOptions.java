@@ -1,5 +1,7 @@
 package org.trackpicture.cli;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.client.Filter;
 import picocli.CommandLine.Option;
@@ -27,6 +29,16 @@ final class FilterOptions {
       paramLabel = "TEXT",
       description = "Only ids that start with TEXT.")
   private @Nullable String idPrefix;
+
+  /** Returns the given options under their names in the API. */
+  Map<String, String> getValuesByName() {
+    Map<String, String> values = new HashMap<>();
+    values.compute("bbox", (name, absent) -> boundingBox);
+    values.compute("domain", (name, absent) -> domains);
+    values.compute("affiliation", (name, absent) -> affiliations);
+    values.compute("id_prefix", (name, absent) -> idPrefix);
+    return values;
+  }
 
   Filter createFilter(boolean priority) {
     return new Filter(boundingBox, domains, affiliations, idPrefix, priority);

@@ -45,12 +45,16 @@ final class RosterClient {
 
   static ClusterDirectory openDirectory(ConnectionOptions connection)
       throws IOException, GeneralSecurityException {
+    return new ClusterDirectory(getDirectory(connection));
+  }
+
+  static Path getDirectory(ConnectionOptions connection) {
     Path path = connection.findAuthorityDirectory();
     if (path == null) {
       throw new ConfigException(
           "--cluster must name the directory that init wrote, with its authority directory");
     }
-    return new ClusterDirectory(path);
+    return path;
   }
 
   /** Runs a command that changes the roster, and prints its result. */

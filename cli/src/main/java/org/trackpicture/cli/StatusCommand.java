@@ -44,6 +44,9 @@ final class StatusCommand implements Callable<Integer> {
     if (!status.path("feeds").isEmpty()) {
       System.out.println(formatFeeds(status.path("feeds")));
     }
+    if (!status.path("federates").isEmpty()) {
+      System.out.println(formatFederates(status.path("federates")));
+    }
     for (JsonNode alarm : status.path("alarms")) {
       System.out.println("ALARM " + getText(alarm, "alarm") + ": " + getText(alarm, "detail"));
     }
@@ -114,6 +117,23 @@ final class StatusCommand implements Callable<Integer> {
           getText(feed, "connected"),
           formatCounts(feed.path("counters")),
           formatCounts(feed.path("refused")));
+    }
+    return table;
+  }
+
+  private static TextTable formatFederates(JsonNode federates) {
+    TextTable table =
+        new TextTable("FEDERATE", "GATEWAY", "LAG_MS", "TRACKS", "REFUSED", "EXPORT", "MARKINGS");
+    for (JsonNode federate : federates) {
+      JsonNode export = federate.path("export");
+      table.addRow(
+          getText(federate, "name"),
+          federate.path("gateway").asText("lost"),
+          getText(federate, "lag_ms"),
+          getText(federate, "track_count"),
+          getText(federate, "refused_track_count"),
+          export.isMissingNode() ? "nothing" : export.isEmpty() ? "all" : formatCounts(export),
+          federate.path("markings").isEmpty() ? "-" : federate.path("markings").toString());
     }
     return table;
   }

@@ -109,6 +109,12 @@ public record Track(
       @Nullable String source,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean orderUncertain) {}
 
+  /** Returns the federate from which the position is, or null if it is from this cluster. */
+  public @Nullable String origin() {
+    String prefix = "federate:";
+    return source != null && source.startsWith(prefix) ? source.substring(prefix.length()) : null;
+  }
+
   public Track {
     alerts = alerts == null ? List.of() : List.copyOf(alerts);
     conflicts = conflicts == null ? List.of() : List.copyOf(conflicts);

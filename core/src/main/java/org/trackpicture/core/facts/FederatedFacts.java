@@ -35,18 +35,6 @@ public final class FederatedFacts {
         .reduce(0, Math::max);
   }
 
-  /** Returns the names of the federates that support the track. */
-  public static List<String> getFederateNames(TrackFacts facts) {
-    return !hasFederate(facts)
-        ? List.of()
-        : facts.sources().stream()
-            .map(SourceFacts::scope)
-            .filter(scope -> scope.isFederated() && !isRetracted(facts, scope))
-            .map(Scope::cluster)
-            .distinct()
-            .toList();
-  }
-
   /** Returns the facts that were stated in this cluster, without a position. */
   public static TrackFacts selectOwnFacts(TrackFacts facts) {
     return new TrackFacts(
@@ -63,7 +51,7 @@ public final class FederatedFacts {
     return removeTimes(first).equals(removeTimes(second));
   }
 
-  /** Replaces each time of a source by 1 if it follows the drops, and otherwise by 0. */
+  /** Replaces the drops and the times of the sources by 1 for each time that follows the drops. */
   private static TrackFacts removeTimes(TrackFacts facts) {
     List<SourceFacts> sources = new ArrayList<>();
     for (SourceFacts source : facts.sources()) {
@@ -83,6 +71,6 @@ public final class FederatedFacts {
               source.lastReportAtMillis() > droppedAtMillis ? 1 : 0,
               claims));
     }
-    return facts.withSources(sources);
+    return facts.withSources(sources).withDrops(List.of());
   }
 }

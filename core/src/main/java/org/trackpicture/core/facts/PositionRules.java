@@ -155,7 +155,8 @@ final class PositionRules {
         Outcome.MOVES,
         position.withObservation(
             // The copies of an undated report are recognized by its exact values.
-            isExact || quality.isUndated()
+            // A federate has rounded its positions already.
+            isExact || quality.isUndated() || Scope.isFederateSource(report.source())
                 ? report.observation()
                 : rounding.roundObservation(report.observation(), accuracy, held.observation()),
             // The track keeps its own validity for the time after the alert.

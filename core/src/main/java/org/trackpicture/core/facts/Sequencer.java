@@ -208,6 +208,14 @@ public final class Sequencer {
     if (!isMoved || !(request instanceof Request.Report) || report == null || report.isAlert()) {
       batch.addEffect(request, saved.version());
     }
+    // A version for a gateway can show nothing new; see TrackVersions.
+    if (held != null
+        && !isMoved
+        && FederatedFacts.hasFederate(state.attributes().facts().facts())
+        && state.dropped() == held.dropped()
+        && state.attributes().view().equals(held.attributes().view())) {
+      return VersionWriter.createSuperseded(state);
+    }
     // A request that precedes a removal can end an alert, and so make a tombstone.
     if ((request instanceof Request.Report || request instanceof Request.ManualEntry)
         && state.dropped()) {

@@ -42,6 +42,7 @@ public final class Federation {
   }
 
   private final LocalCluster cluster;
+  private final ClusterView view;
   private final Messenger messenger;
   private final Map<String, State> statesByName = new TreeMap<>();
   private final Map<String, GatewayLink> linksByKey = new LinkedHashMap<>();
@@ -50,7 +51,8 @@ public final class Federation {
   private UnaryOperator<String> detailFilter = detail -> detail;
   private long pictureLagMillis = -1;
 
-  public Federation(LocalCluster cluster, Messenger messenger) {
+  public Federation(LocalCluster cluster, ClusterView view, Messenger messenger) {
+    this.view = view;
     this.cluster = cluster;
     this.messenger = messenger;
     messenger.registerHandler(MessageType.FEDERATE_STATUS, FederateStatus.class, this::onStatus);
@@ -92,7 +94,7 @@ public final class Federation {
   }
 
   public void runDueTasks() {
-    List<Federate> rosterFederates = cluster.view().getRoster().federates();
+    List<Federate> rosterFederates = cluster.roster().get().federates();
     if (rosterFederates.isEmpty() && federates.isEmpty()) {
       return;
     }
@@ -120,7 +122,7 @@ public final class Federation {
   /** A changed federate gets new links, so nothing that an earlier filter selected is sent. */
   private void applyFederates(List<Federate> newFederates, long nowMillis) {
     federates = newFederates;
-    String postName = cluster.view().getRoster().getPost(cluster.view().getLocalPostId()).name();
+    String postName = cluster.roster().get().getPost(cluster.postId()).name();
     statesByName.keySet().retainAll(federates.stream().map(Federate::name).toList());
     linksByKey.clear();
     for (Federate federate : federates) {
@@ -140,7 +142,6 @@ public final class Federation {
 
   /** Returns -1 if this post cannot be a gateway now. */
   private long computePictureLagMillis() {
-    ClusterView view = cluster.view();
     PictureStatus picture = cluster.picture().getStatus();
     return picture.caughtUp()
             && picture.lagMillis() <= MAX_PICTURE_LAG_MILLIS
@@ -156,7 +157,6 @@ public final class Federation {
     if (importer == null) {
       return;
     }
-    ClusterView view = cluster.view();
     long asOfMillis = Math.max(state.asOfMillis, importer.getAsOfMillis());
     FederateStatus status = importer.getStatus(view.getLocalPostId(), nowMillis - asOfMillis);
     recordStatus(state, status, nowMillis);

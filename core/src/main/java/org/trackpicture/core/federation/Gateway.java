@@ -61,7 +61,7 @@ final class Gateway {
     }
     Importer current = findImporter(nowMillis);
     if (otherImporterId >= 0) {
-      return otherImporterId < cluster.view().getLocalPostId() ? null : current;
+      return otherImporterId < cluster.postId() ? null : current;
     }
     GatewayLink usable =
         current != null || nowMillis < nextSubscriptionMillis

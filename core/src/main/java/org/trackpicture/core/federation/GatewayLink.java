@@ -55,7 +55,7 @@ final class GatewayLink implements LinkListener {
     this.cluster = cluster;
     this.federate = federate;
     publicKey = remote.publicKey();
-    int localKbps = cluster.view().getRoster().getPost(cluster.view().getLocalPostId()).linkKbps();
+    int localKbps = cluster.roster().get().getPost(cluster.postId()).linkKbps();
     linkKbps =
         Math.max(1, Math.min(MAX_KBPS, Math.min(localKbps, remote.linkKbps()) / RATE_DIVISOR));
     peerId = federate.localName().compareTo(federate.name()) < 0 ? 1 : 0;
@@ -91,7 +91,7 @@ final class GatewayLink implements LinkListener {
       links.onDatagram(peerId, datagram);
     } catch (RuntimeException exception) {
       // No input of another cluster may stop this post.
-rejectPeer();
+      rejectPeer();
     }
   }
 

@@ -5,17 +5,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.facts.Amendments;
+import org.trackpicture.core.facts.Drop;
 import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.facts.Position;
+import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.wire.Hashes;
@@ -30,11 +33,8 @@ final class ImportRules {
   private static final List<String> GLOBAL_PREFIXES =
       List.of("icao:", "mmsi:", "ANDROID-", "S-1-5-21-");
 
-  /** The uid of an iTAK device, or of a TAK marker. */
-  private static final Pattern UUID =
-      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
-
-  private static final Pattern TEXT = Pattern.compile("[^\\p{Cc}\\p{Cs}\\uFFFE\\uFFFF]*");
+  /** The uid of an iTAK device, or of a TAK marker. Each 0 stands for a hexadecimal digit. */
+  private static final String UUID_FORM = "00000000-0000-0000-0000-000000000000";
 
   /** The API's limit for an id or a value. */
   private static final int MAX_TEXT_BYTES = 128;
@@ -50,30 +50,34 @@ final class ImportRules {
    * An id that is not global gets the name of its cluster, which it loses when it returns there.
    */
   static String convertId(String id, Federate federate, List<Federate> allFederates) {
-    checkText(id);
     String localPrefix = federate.localName() + ":";
-    require(!id.isEmpty(), "an id is empty");
+    String hashed = federate.name() + ":" + Long.toHexString(Hashes.hashText(id));
+    if (!isValid(id)) {
+      return hashed;
+    }
     if (id.startsWith(localPrefix) && !id.equals(localPrefix)) {
       return id.substring(localPrefix.length());
     }
     boolean isGlobal =
         GLOBAL_PREFIXES.stream().anyMatch(id::startsWith)
             || federate.globalPrefixes().stream().anyMatch(id::startsWith)
-            || UUID.matcher(id).matches()
+            || isUuid(id)
             || allFederates.stream()
                 .anyMatch(
                     third ->
                         !third.name().equals(federate.name()) && id.startsWith(third.name() + ":"));
     String prefixed = federate.name() + ":" + id;
-    return isGlobal
-        ? id
-        : isShort(prefixed)
-            ? prefixed
-            : federate.name() + ":" + Long.toHexString(Hashes.hashText(id));
+    return isGlobal ? id : isValid(prefixed) ? prefixed : hashed;
   }
 
-  /** {@code detailFilter} returns the well-formed part of an alert's CoT detail. */
-  static Statement checkStatement(Statement statement, UnaryOperator<String> detailFilter) {
+  /**
+   * Moves all facts of {@code statement} into the scope of {@code source}, so that a federate can
+   * state no others.
+   *
+   * @param detailFilter returns the well-formed part of an alert's CoT detail
+   */
+  static Statement convertStatement(
+      Statement statement, String source, UnaryOperator<String> detailFilter) {
     for (Field field : Field.ALL) {
       if (statement.values().getValue(field) instanceof String text) {
         checkText(text);
@@ -86,12 +90,32 @@ final class ImportRules {
     require(
         Math.max(facts.events().size(), facts.drops().size()) <= MAX_DECISION_COUNT,
         "a track has too many events or drops");
-    facts.drops().forEach(drop -> checkText(drop.origin().operator()));
-    for (Amendments amendments : facts.amendments()) {
-      Decisions decisions = amendments.decisions();
+    Scope scope = Scope.ofSource(source);
+    // In a federate's scope, only a drop by an operator is final.
+    List<Drop> drops =
+        facts.drops().stream()
+            .map(
+                drop ->
+                    new Drop(
+                        scope,
+                        true,
+                        drop.droppedAtMillis(),
+                        drop.isByOperator() ? convertOrigin(drop.origin(), source) : Origin.NONE))
+            .toList();
+    List<Amendments> amendments = new ArrayList<>();
+    for (Amendments stated :
+        facts.amendments().subList(0, Math.min(1, facts.amendments().size()))) {
+      Decisions decisions = stated.decisions();
       checkText(Objects.requireNonNullElse(decisions.label(), ""));
-      checkText(decisions.labelOrigin().operator());
-      checkText(decisions.affiliationOrigin().operator());
+      amendments.add(
+          new Amendments(
+              scope,
+              new Decisions(
+                  decisions.affiliation(),
+                  convertOrigin(decisions.affiliationOrigin(), source),
+                  decisions.label(),
+                  convertOrigin(decisions.labelOrigin(), source),
+                  Origin.NONE)));
     }
     List<Event> events = new ArrayList<>();
     for (Event event : facts.events()) {
@@ -105,13 +129,36 @@ final class ImportRules {
           "an event has an invalid time");
       event.sources().forEach(ImportRules::checkText);
       checkText(event.content().cotType());
-      events.add(event.withDetail(detailFilter.apply(event.content().detail())));
+      Event.Key key = event.key();
+      events.add(
+          new Event(
+                  new Event.Key(
+                      scope, key.type(), key.kind(), key.statedAtMillis(), key.contentHash()),
+                  event.sources().stream()
+                      .map(name -> source + "/" + name)
+                      .sorted()
+                      .distinct()
+                      .toList(),
+                  event.receipts(),
+                  event.untilMillis(),
+                  event.isExpired(),
+                  event.content())
+              .withDetail(detailFilter.apply(event.content().detail())));
     }
     return new Statement(
         statement.isSupported(),
         statement.isReported(),
+        statement.isWithdrawn(),
         statement.values().removeUnknownValues(),
-        new TrackFacts(null, List.of(), facts.amendments(), facts.drops(), List.copyOf(events)));
+        new TrackFacts(
+            null, List.of(), List.copyOf(amendments), drops, List.copyOf(events), List.of()));
+  }
+
+  private static Origin convertOrigin(Origin origin, String source) {
+    checkText(origin.operator());
+    return origin.operator().isEmpty()
+        ? origin
+        : new Origin(source + "/" + origin.operator(), origin.decidedAtMillis());
   }
 
   static Position convertPosition(Position position, Precision from, Precision to, String source) {
@@ -125,8 +172,7 @@ final class ImportRules {
             && observation.time() <= MAX_TIME
             && Math.abs(latitude) <= 90
             && Math.abs(longitude) <= 180
-            && (Double.isNaN(speed) || speed >= 0)
-            && (Double.isNaN(course) || (course >= 0 && course < 360)),
+            && (Double.isNaN(speed) || speed >= 0),
         "an observation is out of range");
     Quality stated = position.quality();
     Quality quality =
@@ -137,29 +183,36 @@ final class ImportRules {
             stated.isUndated(),
             "");
     return new Position(
-        from == to
-            ? observation
-            : to.roundObservation(
-                from.toMillis(observation.time()),
-                latitude,
-                longitude,
-                from.toMetres(observation.altitude()),
-                speed,
-                course),
+        to.roundObservation(
+            from.toMillis(observation.time()),
+            latitude,
+            longitude,
+            from.toMetres(observation.altitude()),
+            speed,
+            course),
         position.enteredAtMillis() == 0 ? quality : quality.withUnlimitedReach(),
         source,
         position.enteredAtMillis(),
         position.hasFix());
   }
 
-  private static void checkText(String text) {
-    require(
-        isShort(text) && TEXT.matcher(text).matches(),
-        "a text is too long or has a control character");
+  private static boolean isUuid(String id) {
+    return id.length() == UUID_FORM.length()
+        && IntStream.range(0, id.length())
+            .allMatch(
+                index ->
+                    UUID_FORM.charAt(index)
+                        == (Character.digit(id.charAt(index), 16) < 0 ? id.charAt(index) : '0'));
   }
 
-  private static boolean isShort(String text) {
-    return text.getBytes(StandardCharsets.UTF_8).length <= MAX_TEXT_BYTES;
+  private static void checkText(String text) {
+    require(isValid(text), "a text is too long or has a control character");
+  }
+
+  private static boolean isValid(String text) {
+    return text.chars()
+            .noneMatch(character -> Character.isISOControl(character) || character >= 0xFFFE)
+        && text.getBytes(StandardCharsets.UTF_8).length <= MAX_TEXT_BYTES;
   }
 
   static void require(boolean condition, String problem) {

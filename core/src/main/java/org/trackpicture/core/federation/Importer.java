@@ -21,11 +21,13 @@ import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.ingress.Ingress;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * Holds the newest state of each track of one stream from a federate, and submits it to its owner
@@ -117,23 +119,13 @@ final class Importer {
       if (entry == null) {
         entry =
             entriesById.computeIfAbsent(
-                ImportRules.convertId(track.id(), federate, cluster.view().getRoster().federates()),
+                ImportRules.convertId(track.id(), federate, cluster.roster().get().federates()),
                 Entry::new);
       }
-      if (previous == null || !track.statement().equals(previous.statement())) {
-        // A new entry's statement can be in the picture already, from an earlier stream.
-        entry.needsFacts |= entry.received != null;
-        entry.statement = ImportRules.checkStatement(track.statement(), detailFilter);
-      }
-      entry.received = track;
-      entry.position =
-          track.position() == null || !entry.statement.isSupported()
-              ? null
-              : ImportRules.convertPosition(
-                  track.position(), frame.precision(), cluster.settings().precision(), source);
-      if (entry.statement.isSupported()) {
+      if (track.statement().isSupported()) {
         entriesByNumber.put(number, entry);
       }
+      applyTrack(entry, track, frame.precision());
       queueEntry(entry, sentAtMillis);
       // Retracted tracks stay until that is saved, so a federate that floods reaches this limit
       // too.
@@ -145,6 +137,30 @@ final class Importer {
     isComplete |= frame.isComplete();
     withheldCount = frame.withheldCount();
     streamAsOfMillis = sentAtMillis - Math.max(0, Math.min(frame.lagMillis(), Integer.MAX_VALUE));
+  }
+
+  /** An invalid track counts as retracted, and does not end the stream. */
+  private void applyTrack(Entry entry, ExportedTrack track, Precision precision) {
+    ExportedTrack previous = entry.received;
+    entry.received = track;
+    try {
+      if (previous == null
+          || !entry.statement.isSupported()
+          || !track.statement().equals(previous.statement())) {
+        // A new entry's statement can be in the picture already, from an earlier stream.
+        entry.needsFacts |= previous != null;
+        entry.statement = ImportRules.convertStatement(track.statement(), source, detailFilter);
+      }
+      entry.position =
+          track.position() == null || !entry.statement.isSupported()
+              ? null
+              : ImportRules.convertPosition(
+                  track.position(), precision, cluster.settings().precision(), source);
+    } catch (MalformedDataException exception) {
+      cluster.counters().incrementCounter("federation_invalid_tracks");
+      entry.statement = Statement.RETRACTION;
+      entry.position = null;
+    }
   }
 
   private void queueEntry(Entry entry, long nowMillis) {
@@ -185,7 +201,7 @@ final class Importer {
     }
     for (SourceFacts claims : held.sources()) {
       if (!state.dropped()
-          && claims.source().equals(source)
+          && claims.scope().cluster().equals(federate.name())
           && !FederatedFacts.isRetracted(held, claims.scope())) {
         String id = claims.scope().trackId().isEmpty() ? state.id() : claims.scope().trackId();
         if (!entriesById.containsKey(id)) {
@@ -250,7 +266,7 @@ final class Importer {
     Statement statement = entry.statement;
     TrackState state = cluster.picture().findTrack(entry.id);
     TrackFacts held = state == null ? TrackFacts.NONE : state.attributes().facts().facts();
-    long clusterMillis = cluster.view().getClusterTimeMillis();
+    long clusterMillis = cluster.clusterTime().getAsLong();
     Position position = entry.position;
     if (position != null
         && !statement.hasAlert()
@@ -337,6 +353,7 @@ final class Importer {
       waitingAlerts.remove(entry);
       failedTracks.add(entry);
     } else if (!entry.statement.isSupported()
+        && (entry.received == null || !entry.received.statement().isSupported())
         && !waitingTracks.contains(entry)
         && !waitingAlerts.contains(entry)
         && !failedTracks.contains(entry)) {

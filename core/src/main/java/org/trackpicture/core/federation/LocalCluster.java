@@ -1,8 +1,10 @@
 package org.trackpicture.core.federation;
 
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
@@ -16,6 +18,8 @@ public record LocalCluster(
     Network network,
     Counters counters,
     ClusterSettings settings,
-    ClusterView view,
+    int postId,
+    Supplier<Roster> roster,
+    LongSupplier clusterTime,
     Dissemination picture,
     Ingress ingress) {}

@@ -32,10 +32,14 @@ import org.trackpicture.core.track.Precision;
  * @param decisions the amendments, drops and events, with their times
  */
 record Statement(
-    boolean isSupported, boolean isReported, Description values, TrackFacts decisions) {
+    boolean isSupported,
+    boolean isReported,
+    boolean isWithdrawn,
+    Description values,
+    TrackFacts decisions) {
   /** Says only that the track is no longer exported. */
   static final Statement RETRACTION =
-      new Statement(false, false, Description.NONE, TrackFacts.NONE);
+      new Statement(false, false, false, Description.NONE, TrackFacts.NONE);
 
   static Statement fromFacts(TrackFacts ownFacts, TrackView ownView) {
     Decisions amended = ownView.decisions();
@@ -45,6 +49,7 @@ record Statement(
             .anyMatch(
                 source ->
                     source.lastReportAtMillis() > ownFacts.getDroppedAtMillis(source.scope())),
+        ownView.isWithdrawn(),
         ownView.isLive() ? ownView.values() : Description.NONE,
         new TrackFacts(
             null,
@@ -53,11 +58,12 @@ record Statement(
             ownFacts.drops().stream()
                 .filter(drop -> drop.scope().equals(Scope.OWN) && ownFacts.isInForce(drop))
                 .toList(),
-            ownFacts.events()));
+            ownFacts.events(),
+            List.of()));
   }
 
   Statement toUnsupported() {
-    return new Statement(false, false, Description.NONE, decisions);
+    return new Statement(false, false, false, Description.NONE, decisions);
   }
 
   boolean hasAlert() {
@@ -65,7 +71,8 @@ record Statement(
   }
 
   /**
-   * Returns this statement as facts of the federate {@code source}. It can state no others.
+   * Returns the facts of this statement, which {@link ImportRules} has converted for {@code
+   * source}.
    *
    * @param heldFieldMask the fields of its earlier claims, which it retracts unless it has a value
    * @param timeMillis orders this statement after the earlier ones, in the importer's cluster time
@@ -77,27 +84,27 @@ record Statement(
       long timeMillis,
       Precision precision) {
     Scope scope = Scope.ofSource(source);
-    TrackFacts facts = TrackFacts.NONE;
+    TrackFacts facts = TrackFacts.NONE.withAmendments(decisions.amendments());
     long reportMillis =
         position == null
             ? 0
             : Math.max(
                 precision.toMillis(position.observation().time()), position.enteredAtMillis());
     Origin dropOrigin = Origin.NONE;
+    // The join sorts what the federate has sent.
     for (Drop drop : decisions.drops()) {
-      // In a federate's scope, only a drop by an operator is final.
-      Origin origin = drop.isByOperator() ? drop.origin() : Origin.NONE;
-      facts = joinDrop(facts, new Drop(scope, true, drop.droppedAtMillis(), origin));
+      facts = joinDrop(facts, drop);
       reportMillis = Math.max(reportMillis, drop.droppedAtMillis() + 1);
-      dropOrigin = origin.isAfter(dropOrigin) ? origin : dropOrigin;
-    }
-    for (Amendments amendments : decisions.amendments()) {
-      facts =
-          facts.withAmendments(
-              List.of(new Amendments(scope, amendments.decisions().withDropOrigin(Origin.NONE))));
+      dropOrigin = drop.origin().isAfter(dropOrigin) ? drop.origin() : dropOrigin;
     }
     for (Event event : decisions.events()) {
-      facts = facts.joinFacts(TrackFacts.NONE.withEvents(List.of(moveEvent(event, scope, source))));
+      facts = facts.joinFacts(TrackFacts.NONE.withEvents(List.of(event)));
+      // A report has the time of its unit, which can precede a stale mark that the report follows.
+      if (!isWithdrawn
+          && !event.isAlert()
+          && precision.toTime(event.untilMillis()) == precision.toTime(reportMillis)) {
+        reportMillis = Math.max(reportMillis, event.untilMillis() + 1);
+      }
     }
     if (!isSupported) {
       return joinDrop(facts, new Drop(scope, false, timeMillis, dropOrigin));
@@ -140,8 +147,7 @@ record Statement(
         return false;
       }
     }
-    return decisions.amendments().stream()
-            .allMatch(own -> held.amendments().contains(new Amendments(scope, own.decisions())))
+    return held.amendments().containsAll(decisions.amendments())
         && (!hasAlert()
             || held.events().stream().anyMatch(event -> event.key().scope().equals(scope)));
   }
@@ -156,16 +162,5 @@ record Statement(
 
   private static TrackFacts joinDrop(TrackFacts facts, Drop drop) {
     return facts.joinFacts(TrackFacts.NONE.withDrops(List.of(drop)));
-  }
-
-  private static Event moveEvent(Event event, Scope scope, String source) {
-    Event.Key key = event.key();
-    return new Event(
-        new Event.Key(scope, key.type(), key.kind(), key.statedAtMillis(), key.contentHash()),
-        event.sources().stream().map(name -> source + "/" + name).sorted().distinct().toList(),
-        event.receipts(),
-        event.untilMillis(),
-        event.isExpired(),
-        event.content());
   }
 }

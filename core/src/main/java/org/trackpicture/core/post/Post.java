@@ -214,9 +214,12 @@ public final class Post {
                 host.network(),
                 counters,
                 settings,
-                membership,
+                localPostId,
+                localPost::getRoster,
+                membership::getClusterTimeMillis,
                 dissemination,
                 ingress),
+            membership,
             messenger);
     new ForwardReceiver(clock, settings, messenger, localPost, membership, ownership, ingress)
         .registerHandlers();

@@ -33,7 +33,7 @@ class FederateSourceTest extends SequencedTrack {
     submitRequest(createImport(2));
     assertThat(getState().version()).isEqualTo(2);
     assertThat(getAttributes()).isSameAs(first);
-    assertThat(FederatedFacts.getFederateNames(first.facts().facts())).containsExactly("north");
+    assertThat(first.facts().facts().findSource(FEDERATE).scope().cluster()).isEqualTo("north");
   }
 
   @Test

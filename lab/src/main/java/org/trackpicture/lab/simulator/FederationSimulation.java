@@ -214,7 +214,7 @@ public final class FederationSimulation {
                         differences.add(
                             federation.getName(other) + " shows " + imported + " for " + track);
                     }));
-return differences.isEmpty() ? findUnconnectedPost() : differences.get(0);
+    return differences.isEmpty() ? findUnconnectedPost() : differences.get(0);
   }
 
   /** Of an amended track, each cluster shows its own operator's label first. */

@@ -33,7 +33,7 @@ final class OnlyExportedTracksCross implements Invariant {
       throw createViolation(process + " shows " + track + ", which is outside the exported area");
     }
     if (id.startsWith(clusterName + ":")
-        || id.indexOf(':') != id.replace("pool:", "").lastIndexOf(':') && !id.startsWith("pool:")
+        || id.replace("pool:", "").chars().filter(character -> character == ':').count() > 1
         || (Scope.isFederateSource(source)
             && !id.startsWith(FederatedWorkload.GLOBAL)
             && !id.startsWith(Scope.ofSource(source).cluster() + ":"))) {

@@ -13,8 +13,10 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.core.track.TrackState;
 
 /** Clusters with one scheduler, and the network between them. */
 final class SimulatedFederation {
@@ -60,6 +62,20 @@ final class SimulatedFederation {
             invariant instanceof OnlyAcceptedRequestsApplied
                 || invariant instanceof LaterRequestNeverReversed
                 || invariant instanceof DecisionNeverReversed);
+    // A federate can retract its track without a request in this cluster.
+    cluster.invariants.add(
+        0,
+        new Invariant() {
+          private final Set<String> importedIds = new HashSet<>();
+
+          @Override
+          public void onShown(
+              SimulatedProcess process, @Nullable TrackState previous, TrackState track) {
+            if (FederatedFacts.hasFederate(track.attributes().facts().facts())
+                && importedIds.add(track.id()))
+              cluster.history.addPossibleDrop(track.id(), Long.MAX_VALUE);
+          }
+        });
     clusters.add(cluster);
     names.add(name);
     roster
@@ -139,9 +155,11 @@ final class SimulatedFederation {
         });
   }
 
-  /** A cut treats another cluster as one more post, which is on the side that it does not list. */
+  /** A post that reaches no post of its own cluster reaches no other cluster either. */
   private boolean isConnected(SimulatedCluster cluster, Machine machine) {
     return !separatedClusters.contains(cluster)
-        && !cluster.network.isBlocked(machine.postId, Short.MAX_VALUE);
+        && cluster.getMachines().stream()
+            .anyMatch(
+                peer -> peer != machine && !cluster.network.isBlocked(machine.postId, peer.postId));
   }
 }

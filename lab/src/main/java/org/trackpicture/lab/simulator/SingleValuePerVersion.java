@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Request;
@@ -85,7 +86,9 @@ final class SingleValuePerVersion implements Invariant {
       return !track.dropped() && report.observation().equals(track.observation());
     if (request instanceof Request.Amendment amendment)
       return Objects.equals(amendment.label(), track.attributes().operatorLabel());
-    if (request instanceof Request.Naming naming)
+    // A federate's claim can be senior to a saved name.
+    if (request instanceof Request.Naming naming
+        && !FederatedFacts.hasFederate(track.attributes().facts().facts()))
       return naming.label().equals(track.attributes().label());
     TrackFacts carried = TrackFacts.deriveFacts(track, settings);
     TrackFacts stated = RequestFacts.createFacts(request, settings);

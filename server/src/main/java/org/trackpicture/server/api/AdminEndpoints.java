@@ -17,6 +17,7 @@ import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
@@ -45,8 +46,10 @@ final class AdminEndpoints {
   private final PostHandle post;
   private final PeerDirectory peers;
   private final AuditLog auditLog;
+  private final Precision precision;
 
-  AdminEndpoints(PostHandle post, PeerDirectory peers, AuditLog auditLog) {
+  AdminEndpoints(PostHandle post, PeerDirectory peers, AuditLog auditLog, Precision precision) {
+    this.precision = precision;
     this.post = post;
     this.peers = peers;
     this.auditLog = auditLog;
@@ -92,6 +95,14 @@ final class AdminEndpoints {
             "finalize-upgrade",
             List.of("without"),
             body -> new AdminCommand.FinalizeUpgrade(getStrings(body, "without"))),
+        createRoute(
+            "federate",
+            FederateJson.KEYS,
+            body -> new AdminCommand.SetFederate(FederateJson.parseFederate(body, precision))),
+        createRoute(
+            "revoke-federate",
+            List.of("name"),
+            body -> new AdminCommand.RevokeFederate(JsonBodies.getText(body, "name"))),
         createRoute("retire-post", List.of("post"), this::parseRetirePost),
         createRoute(
             "drain-post",
@@ -243,7 +254,7 @@ final class AdminEndpoints {
     return Objects.requireNonNullElse(JsonBodies.findText(body, "network"), "");
   }
 
-  private static int getLinkKbps(JsonNode body) {
+  static int getLinkKbps(JsonNode body) {
     JsonNode linkKbps =
         JsonBodies.findValue(
             body,
@@ -314,7 +325,7 @@ final class AdminEndpoints {
     }
   }
 
-  private static List<String> getStrings(JsonNode body, String key) {
+  static List<String> getStrings(JsonNode body, String key) {
     return JsonBodies.getElements(body, key, JsonNode::isTextual, "strings").stream()
         .map(JsonNode::asText)
         .toList();

@@ -142,7 +142,9 @@ public final class ApiServer implements AutoCloseable {
             .getRoutes());
     routes.add(new DropSourceEndpoint(post, fanOut, accessControl.getAuditLog()).getRoute());
     routes.addAll(
-        new AdminEndpoints(post, settings.peers(), accessControl.getAuditLog()).getRoutes());
+        new AdminEndpoints(
+                post, settings.peers(), accessControl.getAuditLog(), clusterSettings.precision())
+            .getRoutes());
     routes.addAll(
         new StatusEndpoints(post, statusDocument, metrics, settings.demoControl(), workers)
             .getRoutes());

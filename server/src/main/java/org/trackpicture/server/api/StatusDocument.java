@@ -80,6 +80,7 @@ final class StatusDocument {
     for (int shard = 0; shard < status.shards().size(); shard++) {
       addShard(status, shard, shards.addObject());
     }
+    FederateJson.addStatuses(status, clusterSettings.precision(), document.putArray("federates"));
     ArrayNode feeds = document.putArray("feeds");
     metrics.getFeeds().forEach(feed -> addFeed(feed, feeds.addObject()));
     return document;

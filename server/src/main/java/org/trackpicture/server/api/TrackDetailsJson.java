@@ -4,6 +4,7 @@ import static org.trackpicture.server.fanout.OutputBuffer.encodeText;
 
 import java.util.List;
 import java.util.Objects;
+import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
@@ -38,6 +39,7 @@ final class TrackDetailsJson {
   private static final byte[] CONFLICTS = encodeText(",\"conflicts\":[");
   private static final byte[] CONFLICT_START = encodeText("{\"source\":");
   private static final byte[] SOURCE = encodeText(",\"source\":");
+  private static final byte[] ORIGIN = encodeText(",\"origin\":");
   private static final byte[] UNDATED = encodeText(",\"undated\":true");
   private static final byte[] REPORTED_AFFILIATION = encodeText(",\"reported_affiliation\":");
   private static final byte[] REPORTED_LABEL = encodeText(",\"reported_label\":");
@@ -89,6 +91,7 @@ final class TrackDetailsJson {
       output.setByte(output.getLength() - 1, ']');
     }
     writeText(MERGED_INTO, Objects.requireNonNullElse(attributes.findPrimaryId(), ""), output);
+    writeText(ORIGIN, Scope.ofSource(attributes.source()).cluster(), output);
   }
 
   private static void writeAlerts(

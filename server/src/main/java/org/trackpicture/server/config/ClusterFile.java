@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterVersions;
+import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Roster;
@@ -114,7 +115,10 @@ public record ClusterFile(
                     "cluster_version",
                     ClusterVersions.FIRST,
                     Integer.MAX_VALUE,
-                    ClusterVersions.FIRST)),
+                    ClusterVersions.FIRST),
+                table.getStrings("federates").stream()
+                    .map(text -> decodeFederate(text, table))
+                    .toList()),
             addressesByPostName,
             urlsByPostName);
     table.rejectUnknownKeys();
@@ -139,6 +143,14 @@ public record ClusterFile(
       return RecordCodec.decode(Base64.getDecoder().decode(text), History.class);
     } catch (MalformedDataException exception) {
       throw new IllegalArgumentException(exception.getMessage(), exception);
+    }
+  }
+
+  private static Federate decodeFederate(String text, TomlTable table) {
+    try {
+      return RecordCodec.decode(Base64.getDecoder().decode(text), Federate.class);
+    } catch (MalformedDataException | IllegalArgumentException exception) {
+      throw table.createError("federates", String.valueOf(exception.getMessage()));
     }
   }
 
@@ -182,6 +194,13 @@ public record ClusterFile(
           .addComment("History " + roster.history().formatId() + ", with its ancestors.")
           .addValue(
               "history", Base64.getEncoder().encodeToString(RecordCodec.encode(roster.history())));
+    }
+    if (!roster.federates().isEmpty()) {
+      writer.addValue(
+          "federates",
+          roster.federates().stream()
+              .map(federate -> Base64.getEncoder().encodeToString(RecordCodec.encode(federate)))
+              .toList());
     }
     for (RosterPost post : roster.posts()) {
       writer

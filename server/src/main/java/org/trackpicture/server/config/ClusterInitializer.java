@@ -62,6 +62,9 @@ public final class ClusterInitializer {
             spec, clusterId, tokenKeys.getPublic(), new Roster(1, rosterPosts, List.of()));
     Files.writeString(directory.resolve(ClusterFile.FILE_NAME), cluster.formatToml());
 
+    FederationFile.create(
+            cluster, FederationFile.selectName(directory, clusterId), List.of(), List.of())
+        .writeFile(directory);
     Map<String, Path> configFiles = new LinkedHashMap<>();
     for (PostSpec post : spec.posts()) {
       configFiles.put(post.name(), bundleWriter.writeBundle(cluster, post, spec.tls()));

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.federation.FederateStatus;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.replication.PictureStatus;
 import org.trackpicture.server.access.CertificateValidity;
@@ -22,6 +23,10 @@ import org.trackpicture.server.access.CertificateValidity;
 /** Derives the alarms from a post's status. Thread-safe. */
 public final class AlarmMonitor {
   public static final long MAX_LAG_MILLIS = 2_000;
+
+  /** A gateway failover takes less. */
+  private static final long MAX_FEDERATE_LAG_MILLIS = 10_000;
+
   private static final long MAX_SKEW_MILLIS = 2_000;
   private static final String DIGEST_MISMATCH_COUNTER = "picture_digest_mismatches";
   private static final long DIGEST_ALARM_MILLIS = TimeUnit.MINUTES.toMillis(10);
@@ -114,6 +119,9 @@ public final class AlarmMonitor {
             "shows a picture that is up to " + status.picture().lagMillis() + " ms behind");
       }
       addShardAlarms(status, alarms);
+      if (status.state() == PostStatus.State.CONNECTED) {
+        status.federates().forEach(federate -> addFederateAlarm(federate, alarms));
+      }
     }
     addProtocolAlarm(self.get(0), alarms);
     addHistoryAlarm(status, self.get(0), alarms);
@@ -172,6 +180,31 @@ public final class AlarmMonitor {
           Alarm.Kind.DIGEST_MISMATCH, "found that its replica differed from another post's");
     }
     return alarms;
+  }
+
+  private static void addFederateAlarm(FederateStatus federate, List<Alarm> alarms) {
+    String subject = "federate " + federate.name();
+    if (!federate.isConnected()) {
+      alarms.add(
+          new Alarm(
+              Alarm.Kind.FEDERATE_LOST,
+              subject + " is not connected, so its tracks are not updated",
+              List.of(),
+              List.of(),
+              0));
+    } else if (federate.lagMillis() > MAX_FEDERATE_LAG_MILLIS) {
+      alarms.add(
+          new Alarm(
+              Alarm.Kind.FEDERATE_LAGGING,
+              "the tracks of "
+                  + subject
+                  + " are up to "
+                  + federate.lagMillis() / 1000
+                  + " s behind",
+              List.of(),
+              List.of(),
+              federate.importedCount()));
+    }
   }
 
   private synchronized boolean hasRecentDigestMismatch(PostStatus status) {

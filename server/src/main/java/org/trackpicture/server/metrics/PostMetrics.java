@@ -26,6 +26,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.federation.FederateStatus;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Result;
@@ -42,6 +43,7 @@ public final class PostMetrics {
   private final PostHandle post;
   private final List<FeedCounters> feeds = new CopyOnWriteArrayList<>();
   private final Set<List<String>> registeredCounters = ConcurrentHashMap.newKeySet();
+  private final Set<String> federateNames = ConcurrentHashMap.newKeySet();
   private final Counter savedCounter = createResultCounter("saved", "");
   private final Counter supersededCounter = createResultCounter("superseded", "");
   private final Counter unknownCounter = createResultCounter("unknown", "");
@@ -226,6 +228,10 @@ public final class PostMetrics {
           ProtocolCounterHelp.getHelp(name),
           () -> post.getStatus().counters().getOrDefault(name, 0L) / unitsPerValue);
     }
+    post.getStatus().federates().stream()
+        .map(FederateStatus::name)
+        .filter(federateNames::add)
+        .forEach(this::addFederateGauges);
     for (FeedCounters feed : feeds) {
       feed.getCountsByEvent()
           .forEach(
@@ -251,6 +257,45 @@ public final class PostMetrics {
                       reason));
     }
     return registry.scrape();
+  }
+
+  private void addFederateGauges(String name) {
+    addFederateGauge(
+        name,
+        "connected",
+        "1 while a gateway imports from the federate.",
+        federate -> federate.isConnected() ? 1 : 0);
+    addFederateGauge(
+        name,
+        "lag_seconds",
+        "How far the federate's tracks are behind.",
+        federate -> federate.lagMillis() / 1e3);
+    addFederateGauge(
+        name,
+        "tracks",
+        "Tracks that the federate exports to this cluster.",
+        FederateStatus::importedCount);
+    addFederateGauge(
+        name,
+        "refused_tracks",
+        "Tracks of the federate that exceed its quota, or whose last update was refused.",
+        FederateStatus::refusedCount);
+  }
+
+  /** The value for a revoked federate is NaN. */
+  private void addFederateGauge(
+      String federateName, String name, String help, Function<FederateStatus, Number> value) {
+    addStatusGauge(
+        "federate_" + name,
+        help,
+        status ->
+            status.federates().stream()
+                .filter(federate -> federate.name().equals(federateName))
+                .findFirst()
+                .map(value)
+                .orElse(Double.NaN),
+        "federate",
+        federateName);
   }
 
   /** Micrometer's own binder uses names that break the Prometheus conventions. */

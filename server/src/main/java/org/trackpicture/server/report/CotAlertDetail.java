@@ -76,6 +76,15 @@ public record CotAlertDetail(String xml, boolean isComplete) {
     return detail.xml();
   }
 
+  /** Returns a federate's {@code elements} written anew, or none if they are invalid. */
+  public static String filterElements(String elements) {
+    try {
+      return elements.isEmpty() ? elements : normalizeElements(elements);
+    } catch (InvalidReportException exception) {
+      return "";
+    }
+  }
+
   /** Reads an event whose depth has been checked. */
   static CotAlertDetail readFrom(XMLStreamReader reader) throws XMLStreamException {
     reader.nextTag();

@@ -32,6 +32,7 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.server.post.PostHandle;
+import org.trackpicture.server.report.CotAlertDetail;
 import org.trackpicture.server.storage.FileStorage;
 import org.trackpicture.server.transport.UdpTransport;
 
@@ -99,6 +100,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     post.setMaxTrackCount(
         (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TRACK));
     post.setCompressor(new DeflateCompressor());
+    post.setDetailFilter(CotAlertDetail::filterElements);
     post.setWorkers(tasks -> tasks.parallelStream().forEach(Runnable::run));
     this.status = post.getStatus();
     publishStatus();
@@ -274,6 +276,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     boolean isOverloaded = devices.transport().getBacklogMillis() > MAX_BACKLOG_MILLIS;
     submissions.drainRequests(isOverloaded ? 0 : MAX_REQUESTS_PER_ITERATION, post::submitRequests);
     devices.transport().receiveDatagrams(post::onDatagram);
+    devices.transport().receiveFederateDatagrams(post::onFederateDatagram);
     devices.transport().takeMovedPeerIds().forEach(post::onPeerMoved);
     Roster receivedRoster = devices.transport().takeReceivedRoster();
     if (receivedRoster != null) {

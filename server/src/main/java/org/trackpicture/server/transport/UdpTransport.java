@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -78,6 +79,7 @@ public final class UdpTransport implements Network, Closeable {
   private final Clock clock;
   private final PacketSocket socket;
   private final BackupPaths backupPaths;
+  private final FederateChannels federates;
   private final Map<Integer, SecureChannel> channelsByPostId = new HashMap<>();
   private final Map<Integer, RetiredPeer> retiredPeersByPostId = new HashMap<>();
   private final RetirementNotices retirementNotices;
@@ -143,6 +145,7 @@ public final class UdpTransport implements Network, Closeable {
             bindAddressesByBearer,
             resolver,
             counters);
+    federates = new FederateChannels(localKeyPair, socket, directory, resolver);
     setRoster(roster);
   }
 
@@ -155,6 +158,7 @@ public final class UdpTransport implements Network, Closeable {
     directory.setRoster(roster);
     addedPeers.onRoster(roster);
     backupPaths.setRoster(roster, clock.getMonotonicMillis());
+    federates.setRoster(roster, clock.getMonotonicMillis());
     transfersByChannel.clear();
     channelsByPostId.keySet().removeIf(postId -> !roster.isMember(postId));
     for (RosterPost post : roster.posts()) {
@@ -197,6 +201,16 @@ public final class UdpTransport implements Network, Closeable {
     if (channel == null || !channel.trySendOneWayPacket(datagram, clock.getMonotonicMillis())) {
       sendDatagram(peerId, datagram);
     }
+  }
+
+  @Override
+  public synchronized void sendFederateDatagram(String publicKey, byte[] datagram) {
+    federates.sendDatagram(publicKey, datagram, clock.getMonotonicMillis());
+  }
+
+  /** Passes what the last {@link #receiveDatagrams} has read from federates, with their keys. */
+  public void receiveFederateDatagrams(BiConsumer<String, byte[]> receiver) {
+    federates.deliverDatagrams(receiver);
   }
 
   /**
@@ -335,6 +349,7 @@ public final class UdpTransport implements Network, Closeable {
             recordUnsupportedVersion(postId, channel.findUnsupportedVersion(nowMillis));
           });
       backupPaths.runTimers(nowMillis);
+      federates.runTimers(nowMillis);
       retirementNotices.runTimers(nowMillis);
       retiredPeerProbes.runTimers(nowMillis);
       lookup.announceMoves(profiles.runTimers(nowMillis), nowMillis);
@@ -404,8 +419,10 @@ public final class UdpTransport implements Network, Closeable {
     SecureChannel channel = channelsByPostId.get(senderId);
     PacketType type = PacketType.readType(packet);
     if (channel == null) {
-      socket.countDrop(DropReason.UNKNOWN_POST);
-      dispatchFromNonMember(senderId, packet, source);
+      if (!federates.receivePacket(packet, source, clock.getMonotonicMillis())) {
+        socket.countDrop(DropReason.UNKNOWN_POST);
+        dispatchFromNonMember(senderId, packet, source);
+      }
     } else if (AddedPeers.isCertificatePacket(packet)) {
       return null;
     } else if (type == PacketType.INITIATION || type == PacketType.RESPONSE) {

@@ -15,6 +15,7 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.codec.TrackEncoder;
+import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Links;
@@ -296,6 +297,9 @@ final class OutboundStream {
       // A track takes several times the bits before its shard is seeded.
       boolean isDeferred =
           (entry.isInBurst && !isRecovering)
+              || (priority == Priority.ROUTINE
+                  && !entry.hasBeenAlert()
+                  && Scope.isFederateSource(state.attributes().source()))
               || (subscription.state == Subscription.State.UNSEEDED && priority != Priority.NARROW);
       if (isDeferred) {
         priority = priority.toBulk();

@@ -1,0 +1,332 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.Federate;
+import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.core.federation.FederateStatus;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.link.LinkLayer;
+import org.trackpicture.core.link.LinkListener;
+import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.ByteWriter;
+
+/** Two federated clusters on satellite links. */
+class FederationTest {
+  private static final Description FRIEND = FederatedWorkload.createFriend();
+
+  private final SimulatedFederation federation = new SimulatedFederation();
+  private final Scheduler scheduler = federation.scheduler;
+  private final FederatedWorkload workload =
+      new FederatedWorkload(federation, new SplittableRandom(1));
+  private final SimulatedCluster alpha = addCluster("alpha");
+  private final SimulatedCluster bravo = addCluster("bravo");
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void randomFaultsBreakNoInvariant(long seed) {
+    assertThat(FederationSimulation.runSeed(seed, null).failure()).isNull();
+  }
+
+  @Test
+  void nothingCrossesUntilAFilterSelectsItAndNothingAfterTheRevocation() {
+    StringBuilder sent = new StringBuilder();
+    federation.observer =
+        (sender, datagram) -> sent.append(new String(datagram, StandardCharsets.ISO_8859_1));
+    connectClusters(null, Federate.Quota.DEFAULT);
+    submitReport(alpha, "plain", FRIEND);
+    submitReport(alpha, "marked", FRIEND.withValue(Field.MARKING, "restricted"));
+    scheduler.runForMillis(10_000);
+    assertThat(sent).doesNotContain("plain", "marked");
+
+    setFilter(TrackFilter.ALL, List.of("other"));
+    waitUntil(() -> isShown(bravo, "alpha:plain"));
+    scheduler.runForMillis(5_000);
+    assertThat(sent).contains("plain").doesNotContain("marked", "restricted");
+
+    setFilter(TrackFilter.ALL, List.of("restricted"));
+    waitUntil(() -> isShown(bravo, "alpha:marked"));
+    setFilter(TrackFilter.ALL, List.of());
+    waitUntil(() -> !isShown(bravo, "alpha:marked"));
+    assertThat(isShown(bravo, "alpha:plain")).isTrue();
+
+    bravo.executeAdminCommand(bravo.getMachine(2), new AdminCommand.RevokeFederate("alpha"));
+    waitUntil(() -> !isShown(bravo, "alpha:plain") && !getStatus(alpha).isConnected());
+    submitReport(alpha, "plain", FRIEND);
+    scheduler.runForMillis(10_000);
+    assertThat(isShown(bravo, "alpha:plain")).isFalse();
+  }
+
+  @Test
+  void secondSourcesMarkingRetractsATrackWithItsAlert() {
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    submitReport(alpha, "unit", FRIEND);
+    scheduler.runForMillis(200);
+    submitReport(alpha, "unit", new Description(null, null, null, "b-a-o-tbl"));
+    waitUntil(() -> isShown(bravo, "alpha:unit") && getAttributes(bravo, "alpha:unit").isAlert());
+    Request.Report report = workload.createReport(alpha, "unit", true, FRIEND);
+    submitRequest(
+        alpha,
+        new Request.Report(
+            "unit",
+            report.observation(),
+            "other",
+            FRIEND.withValue(Field.MARKING, "restricted"),
+            Quality.NONE));
+    waitUntil(() -> !isShown(bravo, "alpha:unit"));
+  }
+
+  @Test
+  void amendmentReturnsToTheOriginWhereALocalOneOutranksIt() {
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    submitReport(alpha, "unit", FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    amendAffiliation(bravo, "alpha:unit", Affiliation.HOSTILE);
+    waitUntil(() -> getAttributes(alpha, "unit").getShownAffiliation() == Affiliation.HOSTILE);
+    assertThat(getAttributes(alpha, "unit").getLastAmendment().operator())
+        .isEqualTo("federate:bravo/watch");
+    amendAffiliation(alpha, "unit", Affiliation.NEUTRAL);
+    scheduler.runForMillis(2_000);
+    amendAffiliation(bravo, "alpha:unit", Affiliation.SUSPECT);
+    scheduler.runForMillis(10_000);
+    assertThat(getAttributes(alpha, "unit").getShownAffiliation()).isEqualTo(Affiliation.NEUTRAL);
+    assertThat(getAttributes(bravo, "alpha:unit").getShownAffiliation())
+        .isEqualTo(Affiliation.SUSPECT);
+  }
+
+  @Test
+  void handedOverTrackStaysOneSymbolAndSurvivesTheFirstClustersDrop() {
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    for (int second = 0; second < 30; second++) {
+      if (second < 20) submitReport(alpha, "icao:4b1908", FRIEND);
+      if (second >= 10) submitReport(bravo, "icao:4b1908", FRIEND);
+      if (second == 21) submitRequest(alpha, new Request.Drop("icao:4b1908", 0, createOrigin()));
+      scheduler.runForMillis(1_000);
+      if (second >= 5) assertThat(getShownIds(bravo)).containsExactly("icao:4b1908");
+      if (second == 15)
+        assertThat(getAttributes(alpha, "icao:4b1908").source()).isEqualTo("sensor");
+      if (second == 15)
+        assertThat(getAttributes(bravo, "icao:4b1908").source()).isEqualTo("sensor");
+    }
+    assertThat(getShownIds(alpha)).containsExactly("icao:4b1908");
+    assertThat(getAttributes(alpha, "icao:4b1908").source()).isEqualTo("federate:bravo");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupGatewayTakesOverAndRetractsWhatHasLeftMeanwhile(boolean killsImporter) {
+    connectClusters(FederatedWorkload.FILTER, Federate.Quota.DEFAULT);
+    submitReport(alpha, "p3/leaving", FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:p3/leaving"));
+    (killsImporter ? bravo.getMachine(getStatus(bravo).gatewayId()) : alpha.getMachine(0))
+        .crashProcess();
+    submitRequest(alpha, workload.createReport(alpha, "p3/leaving", false, FRIEND));
+    submitReport(alpha, "p3/new", FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:p3/new") && !isShown(bravo, "alpha:p3/leaving"));
+    assertThat(getStatus(bravo).isConnected()).isTrue();
+  }
+
+  @Test
+  void separatedFederateIsLostAndItsLagGrows() {
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    federation.separatedClusters.add(alpha);
+    submitReport(alpha, "unit", FRIEND);
+    scheduler.runForMillis(120_000);
+    assertThat(getStatus(bravo).isConnected()).isFalse();
+    assertThat(getStatus(bravo).lagMillis()).isGreaterThanOrEqualTo(120_000);
+    federation.separatedClusters.clear();
+    waitUntil(() -> isShown(bravo, "alpha:unit") && getStatus(bravo).lagMillis() < 2_000);
+  }
+
+  @Test
+  void floodOfTracksStopsAtTheQuotaAndAnAlertStillCrosses() {
+    connectClusters(TrackFilter.ALL, new Federate.Quota(100, 50));
+    List<Submission> ownReports = new ArrayList<>();
+    for (int second = 0; second < 20; second++) {
+      List<Request> flood = new ArrayList<>();
+      for (int index = 0; index < 100; index++) {
+        flood.add(workload.createReport(alpha, "flood-" + second + "-" + index, true, FRIEND));
+        if (second > 0)
+          flood.add(workload.createWithdrawal("flood-" + (second - 1) + "-" + index, true));
+      }
+      alpha.submitRequests(alpha.getMachine(3), flood);
+      ownReports.add(submitReport(bravo, "own-" + second, FRIEND));
+      scheduler.runForMillis(1_000);
+    }
+    scheduler.runForMillis(1_000);
+    assertThat(ownReports).allMatch(own -> own.result instanceof Result.Saved);
+    assertThat(getPicture(bravo).keySet())
+        .filteredOn(id -> id.startsWith("alpha:"))
+        .hasSizeBetween(50, 200);
+    submitReport(alpha, "emergency", new Description(null, null, null, "b-a-o-tbl"));
+    waitUntil(() -> isShown(bravo, "alpha:emergency"));
+  }
+
+  /** The federate's key holder repeats what a member could send, and then sends random bytes. */
+  @Test
+  void federatesKeyCanNeitherCommandAPostNorStopIt() {
+    connectClusters(null, Federate.Quota.DEFAULT);
+    alpha.getMachines().forEach(Machine::crashProcess);
+    int rosterVersion = bravo.getRoster().version();
+    Machine sender = alpha.getMachine(0);
+    List<RosterPost> ends =
+        List.of(
+            ClusterLayout.createRosterPost(0, LinkClass.SATELLITE, true),
+            ClusterLayout.createRosterPost(1, LinkClass.SATELLITE, true));
+    SplittableRandom random = new SplittableRandom(1);
+    List<Channel> answeredChannels = new ArrayList<>();
+    LinkLayer links =
+        new LinkLayer(
+            new Clock() {
+              @Override
+              public long getMonotonicMillis() {
+                return scheduler.getMillis();
+              }
+
+              @Override
+              public long getWallMillis() {
+                return scheduler.getTrueWallMillis();
+              }
+            },
+            random,
+            (peerId, datagram) ->
+                federation.sendDatagram(alpha, sender, federation.getKey(bravo, 0), datagram),
+            new Counters(),
+            new Roster(1, ends, List.of()),
+            0,
+            10_000,
+            new LinkListener() {
+              @Override
+              public void onMessage(int peerId, Channel channel, byte[] message) {
+                answeredChannels.add(channel);
+              }
+
+              @Override
+              public void onSessionReset(int peerId) {}
+            });
+    federation.observer =
+        (cluster, datagram) -> {
+          if (cluster == bravo)
+            scheduler.scheduleAfterMillis(1, () -> links.onDatagram(1, datagram));
+        };
+    bravo.getMachine(1).crashProcess();
+    byte[] drainRequest =
+        new ByteWriter()
+            .writeEnum(MessageType.DRAIN_REQUEST)
+            .writeBytes(new byte[] {8, 1})
+            .toByteArray();
+    for (int step = 0; step < 4_000; step++) {
+      if (step % 100 == 0) links.sendMessage(1, Channel.CONTROL, drainRequest);
+      byte[] noise = new byte[random.nextInt(1, 100)];
+      random.nextBytes(noise);
+      if (step > 2_000) federation.sendDatagram(alpha, sender, federation.getKey(bravo, 0), noise);
+      if (step == 1_500) links.sendMessage(1, Channel.PICTURE, new byte[1 << 20]);
+
+      links.runDueTasks();
+      scheduler.runForMillis(10);
+    }
+    PostStatus status = bravo.getMachine(0).getProcess().getPost().getStatus();
+    assertThat(answeredChannels).containsOnly(Channel.PICTURE);
+    assertThat(status.counters().get("federation_invalid_messages")).isPositive();
+    assertThat(status.peers()).noneMatch(PostStatus.Peer::draining);
+    assertThat(status.roster().version()).isEqualTo(rosterVersion);
+    Submission own = submitReport(bravo, "p0/own", FRIEND);
+    waitUntil(() -> own.result instanceof Result.Saved);
+  }
+
+  private SimulatedCluster addCluster(String name) {
+    ClusterLayout layout =
+        ClusterLayout.of(
+            Collections.nCopies(4, LinkClass.SATELLITE), ClusterLayout.DEFAULT_EXPIRY_MILLIS);
+    return federation.addCluster(
+        name, layout, layout.createSettings(), layout.createRoster(), name.hashCode(), null);
+  }
+
+  private void connectClusters(TrackFilter filter, Federate.Quota quota) {
+    federation.clusters.forEach(cluster -> cluster.getMachines().forEach(Machine::startProcess));
+    scheduler.runForMillis(10_000);
+    federation.setFederate(
+        alpha, federation.createFederate(alpha, bravo, filter, List.of(), quota));
+    federation.setFederate(
+        bravo, federation.createFederate(bravo, alpha, filter, List.of(), quota));
+    scheduler.runForMillis(10_000);
+    assertThat(getStatus(alpha).isConnected() && getStatus(bravo).isConnected()).isTrue();
+  }
+
+  private void setFilter(TrackFilter filter, List<String> markings) {
+    alpha.executeAdminCommand(
+        alpha.getMachine(2),
+        new AdminCommand.SetFederate(
+            federation.createFederate(alpha, bravo, filter, markings, Federate.Quota.DEFAULT)));
+  }
+
+  private Submission submitReport(SimulatedCluster cluster, String trackId, Description values) {
+    return submitRequest(cluster, workload.createReport(cluster, trackId, true, values));
+  }
+
+  private void amendAffiliation(SimulatedCluster cluster, String trackId, Affiliation affiliation) {
+    submitRequest(
+        cluster, new Request.Amendment(trackId, 0, createOrigin(), true, affiliation, false, null));
+  }
+
+  private Origin createOrigin() {
+    return new Origin("watch", scheduler.getTrueWallMillis());
+  }
+
+  private static Submission submitRequest(SimulatedCluster cluster, Request request) {
+    return cluster.submitRequests(cluster.getMachine(3), List.of(request)).get(0);
+  }
+
+  /** Post 3 is no gateway. */
+  private static FederateStatus getStatus(SimulatedCluster cluster) {
+    return cluster.getMachine(3).getProcess().getPost().getStatus().federates().get(0);
+  }
+
+  private static Map<String, TrackState> getPicture(SimulatedCluster cluster) {
+    return cluster.getMachine(3).getProcess().getPicture();
+  }
+
+  private static List<String> getShownIds(SimulatedCluster cluster) {
+    return getPicture(cluster).values().stream()
+        .filter(track -> !track.dropped())
+        .map(TrackState::id)
+        .toList();
+  }
+
+  private static boolean isShown(SimulatedCluster cluster, String trackId) {
+    return getShownIds(cluster).contains(trackId);
+  }
+
+  private static Attributes getAttributes(SimulatedCluster cluster, String trackId) {
+    return getPicture(cluster).get(trackId).attributes();
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    assertThat(scheduler.runUntil(condition, 100, Convergence.TIMEOUT_MILLIS)).isTrue();
+  }
+}
