@@ -34,5 +34,5 @@ lost there, its retransmission adds 1.5 s. Seed 3 shows that, and rose from 5.4 
 
 **Test.** `linkFallsToTheRateOfARadio` in `StallLimitTest` and in `LagLimitTest` are expected failures.
 
-**Replica groups.** If the post is a second standby, the owner needs a prepare phase, and the shard stalls for 4.7 to 5.1 s between geostationary
-posts. `StallLimitTest.linkFallStallsNoShardOutsideItsHome` requires 5.5 s, and is an expected failure for the 5 s.
+**Replica groups.** If the post is a second standby, the owner needs a prepare phase, and the shard stalled for 4.7 to 5.1 s between geostationary
+posts. `StallLimitTest.linkFallStallsNoShardOutsideItsHome` passes again since [a removal saves at once](replica-groups.md#shorter-stalls).

@@ -22,8 +22,10 @@ follower exists, and an owner sends a radio ten batches a second, as a radio own
 **Limit.** The stall grows with the states that the radio lacks. A radio that is far behind, because the load exceeds its link, still needs
 up to the 15 s, and cannot carry that load as a standby either.
 
-## Open again in 0.4.0
+## Again with replica groups
 
-The test takes 7.0 s with [replica groups](replica-groups.md), and is an expected failure. The copy now precedes the vote, and
-sends whole states where a replay of log entries sent differences. Half of its 75 kB are hidden facts. A copy that encodes
-each state against the receiver's would remove most of the rest.
+The test took 7.0 s with [replica groups](replica-groups.md). The first guess was the size of the copy. A trace showed that every shard
+saved again after 4.1 s. The 10,000 reports that had waited then took the radio's link in their order of arrival, shard after shard, so
+for 3 s more each was saved after its deadline. Releasing them only while the link's queue was empty changed nothing.
+
+`RequestQueue` now releases the newest first, and half as many again in each batch interval. The test passes.

@@ -1,6 +1,6 @@
 # Valid reports fail while a lost post is replaced
 
-K71 and K73. Found by the project's own fault tests. Open.
+K71 and K73. Found by the project's own fault tests. Fixed for a lost first standby; the rest is a limit.
 
 **How it shows.** A busy shard fails 15% of its reports in the 8 s after its standby is lost. The loss of one post with little
 delay interrupts 31% of all reports for 1.7 to 3.6 s.
@@ -11,7 +11,7 @@ posts with little delay, up to a third of the reports for each.
 **Partial fix.** The backlog holds twice as much while a standby that follows the log is replaced. In the simulator, the refusals fell from
 15,804 to none. The test checks that before its expected failure.
 
-**What remains.** About 7,200 reports, those of 1.2 s around the loss, still end `unknown`. At a round trip of 1.2 s, a report that is
+**What remained.** About 7,200 reports, those of 1.2 s around the loss, still ended `unknown`. At a round trip of 1.2 s, a report that is
 sent 0.6 s before the loss waits that long, 0.85 s until the standby is overdue, 2.4 s for the vote and 1.2 s for the new standby. That is
 5.05 s, and its result is due after 4.5 s. Only a vote of one phase would fit, and the one ballot that needs no prepare phase is the standby's.
 
@@ -19,5 +19,10 @@ sent 0.6 s before the loss waits that long, 0.85 s until the standby is overdue,
 that to 7. But it defeats the standby's first ballot, so the stall after an owner's crash rose from 3.8 to 5.0 s. A deadline of 4.9 s lowered it
 to 8, but leaves the server 0.1 s of the 5 s within which it must answer. Both were undone.
 
-**Test.** `ResultLimitTest.busyShardRefusesNoReportWhileItsStandbyIsReplaced`, an expected failure: 4% of 48,000 reports fail on
-links of 2 Mbit/s. No test fails for the placement alone, whose interruptions are within 5 s.
+**Fix.** Two changes of [replica groups](replica-groups.md#shorter-stalls) lowered the failed reports from 1,683 (measured with the first) to 5: what the
+remaining members hold is saved with the grant, and the member that holds the highest ballot runs the vote.
+
+**Limit.** The five belong to shards whose owner or second standby was the lost post. Only one member can own a ballot that needs no prepare phase. [Guarantees](../docs/guarantees.md#what-does-not-hold) has the arithmetic.
+
+**Test.** `ResultLimitTest.busyShardRefusesNoReportWhileItsStandbyIsReplaced` now requires that no report is refused, and that none fails
+in any other shard.

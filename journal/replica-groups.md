@@ -19,6 +19,21 @@ once all hold it, and a post is named only once it holds the log. Any member can
 - **New rosters have an odd number of voters,** so that one side of a partition has a quorum. Four stay four: with three, a start needs all.
 - **Grants of formats 1 to 3** become groups of two. Their predecessors become `formerHolders`, which only a start from disks reads.
 
+## Shorter stalls
+
+All figures are simulated. At full scale, the second double loss of a shortened `double-loss` stalled 12 shards for 4.1 to 6.0 s.
+
+| Cause in the trace | Change | Gain |
+| --- | --- | --- |
+| After a standby's removal, the waiting updates were saved only by the start of the next epoch. | The grant saves what its members hold. `group.pml` has the rule. | One hop until they are saved, and a round trip until their results |
+| With the first ballot's owner lost, a geostationary owner ran both phases. | The nearest member runs them. | Two phases of 0.65 s in place of 1.15 s |
+| An owner had prepared a ballot on a full link, and left the vote to a standby whose ballot that had defeated. | The holder of the highest ballot runs the vote. | One phase: 1.2 s |
+| A lone radio prepared only after its copy, although no relay would run its vote. | It prepares during the copy. | 1.1 s in that trace, by calculation |
+| After the fall of a link, a dropped segment waited 7.5 s for its retransmission, and either end replaced the other. | That wait starts 4 s after the fall is known. | One false takeover in `DegradedLinksTest` |
+
+`PartnerMonitor` now gives the verdict on a peer, and `Placement` decides whether another post can do its work. `MemberHealth` is gone, and
+eight time constants follow from others.
+
 ## Defects found while building it
 
 | Found by | Defect |
@@ -35,8 +50,7 @@ once all hold it, and a post is named only once it holds the log. Any member can
 
 - An owner sends each update twice. Its uplink carried 85% of 3 Mbit/s in `LogReplicationLoadTest.forwardersCarry...`.
 - A lone member copies before its vote, where a pair did both at once. That adds a round trip: takeovers between geostationary posts
-  took up to 6.5 s with `standby_count = 1` (measured before the vote was delegated), and [radios](bug-radio-majority-stalls.md) or a
-  [radio standby](bug-radio-standby-after-loss.md) miss the bound by more than before.
+  took up to 6.5 s with `standby_count = 1` (measured before the vote was delegated), and [radios](bug-radio-majority-stalls.md) miss the bound by more than before.
 - A second standby whose link cannot carry the logs lags by 10.8 s before it gets compacted streams, against under 10 s as a follower.
 
 `lab simulate-scenario --scale 0.03`, one seed each, with `standby_count` 1 and 2. At that load, notices are much of the traffic.
@@ -47,15 +61,14 @@ once all hold it, and a post is named only once it holds the log. Any member can
 | `double-loss` | 663, 699 ms | 1.77, 1.85 s | 6.0, 3.7 s | 0, 0 | 13, 16% |
 | `area-jamming` | 687, 731 ms | 42, 2.3 s | 60, 6.9 s | 4.5, 2.9% | 12, 16% |
 
-**Open:** with two standbys, `area-jamming` fails its check. Two shards stalled for 6.0 and 6.9 s when the jammer moved, and the checker lists false
-takeovers ([details](bug-area-jamming-stalls.md)).
+The stall of 6.9 s [was a bug](bug-area-jamming-stalls.md).
 
 `core/ownership` is not smaller: about 6,270 lines, against 6,208 before.
 
 ## Planted bugs
 
-Eleven patches in `lab/planted-bugs` break one rule each, and seeds or `ReplicaGroupTest` find them. Two more were not found in 120 seeds, and are
-not kept: a notice after the next grant, and a lower log that replaces a higher one. Only the model checks those rules.
+Eleven patches in `lab/planted-bugs` break one rule each, and seeds or `ReplicaGroupTest` find them. Two more were not found in 120 seeds, because a second
+safeguard hides each: a notice after the next grant, and a lower log that replaces a higher one. `RolesTest` finds those.
 
 ## Changed tests
 
@@ -65,7 +78,7 @@ not kept: a notice after the next grant, and a lower log that replaces a higher 
 | Run with `standby_count = 1`, because their script needs the loss of a whole group or names one standby | All or some of `ClusterChangesTest`, `ControlTrafficTest`, `CopiedDisksTest`, `DegradedOwnerTest`, `DuplicateProcessTest`, `FencedResultsTest`, `ForcedRosterTest`, `FullDiskStartTest`, `HazardousExecutionsTest`, `LagLimitTest`, `LostStandbyTailTest`, `OutdatedRosterTest`, `RestartWithoutPartnerTest`, `RestorationTest`, `RetainedDropTest`, `ReturningPostTest`, `SmallClusterTest`, `SoleVoterTest`, `StalledVoterTest`, `StandbyLossTest`, `StoredPictureLagTest`, `WrongClocksTest` |
 | Expect another successor, epoch or transfer | `ClusterChangesTest`, `ControlTrafficTest`, `DegradedLinksTest`, `HazardousExecutionsTest`, `PeerInputTest`, `ConversionTest`, `ReconfigurationTest` (was `SuccessionTest`), `RelayFailureTest`, `SealNoticeTest`, `ShardTransferTest`, `SlowMemberTest`, `StandbyLagTest`, `TakeoverTimeTest` |
 | Keep their bound with `standby_count = 1`, and have a wider one with 2 | `DegradedLinksTest` (lag 10 and 12 s), `LagLimitTest` (10 and 15 s), `LogReplicationLoadTest` (85 and 90% of the uplink), `PlacementTest` (settled in 40 and 60 s; byte ratio 2.0 and 2.5), `RadioPartitionTest` (grants known in 3.5 and 5 s) |
-| Now expected to fail, so regressions | `StallLimitTest.radioBecomesTheOnlyStandbyAfterACrash` and `linkFallStallsNoShardOutsideItsHome` (5.06 s), and the stalls of `RadioBrigadeTest.partitionViolatesNoPromise...` |
+| Now expected to fail, so regressions | The stalls of `RadioBrigadeTest.partitionViolatesNoPromise...` |
 | No longer expected to fail | The tests of `crash-without-partner`, `pair-cut-off-together`, `gray-failure-takeover`, `post-lost-during-move` and `unpublished-updates` |
 
 ## At full scale

@@ -15,6 +15,7 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
+import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Roster;
@@ -221,6 +222,16 @@ public final class Consensus {
   public void prepareEpoch(int shard, int epoch) {
     int register = Decree.getRegister(shard);
     proposer.prepareAbove(register, epoch, voter.findPromise(register, epoch));
+  }
+
+  /** Returns the post that probably holds the highest ballot for the epoch after {@code grant}. */
+  public Incarnation getBallotHolder(Grant grant) {
+    int register = Decree.getRegister(grant.shard());
+    Ballot promised = voter.findPromise(register, grant.epoch() + 1);
+    if (promised != null) {
+      return promised.proposer();
+    }
+    return proposer.isPrepared(register) ? localPost.getIncarnation() : grant.getBallotOwner();
   }
 
   /** Returns the round that the local voter has promised another post for {@code epoch}, or 0. */

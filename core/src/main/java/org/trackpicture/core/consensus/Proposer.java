@@ -126,16 +126,18 @@ public final class Proposer {
     proposeDecree(decree, false);
     Attempt attempt = getAttempt(decree.register(), decree.instance());
     Decree previous = learner.getDecision(decree.register());
-    if (membership.isRadio(localPost.getPostId())) {
-      // A new relay prepares round 1 without a request.
-      attempt.highestRound = Math.max(1, attempt.highestRound);
-    }
+    skipRelayRound(attempt);
     if (attempt.phase == Phase.BACKING_OFF
         && previous != null
         && voterSelector.isFasterThrough(delegateId)) {
       attempt.dueMillis = clock.getMonotonicMillis() + DELEGATE_TIMEOUT_MILLIS;
       messenger.sendToMember(delegateId, new ProposalRequest(decree, previous));
     }
+  }
+
+  /** Returns whether {@link #proposeDecreeThrough} would leave the vote to {@code delegateId}. */
+  public boolean isFasterThrough(int delegateId) {
+    return voterSelector.isFasterThrough(delegateId);
   }
 
   private void onProposalRequest(ProposalRequest request) {
@@ -158,6 +160,7 @@ public final class Proposer {
    */
   void prepareAbove(int register, int instance, @Nullable Ballot promised) {
     Attempt attempt = resumeAttempt(register, instance);
+    skipRelayRound(attempt);
     if (promised != null && promised.compareTo(attempt.request.promised()) > 0) {
       attempt.highestRound = Math.max(attempt.highestRound, promised.round());
       if (attempt.phase == Phase.PREPARED) {
@@ -214,6 +217,13 @@ public final class Proposer {
           (voterId, proposals) ->
               messenger.sendToMember(
                   voterId, new Proposals(localPost.getRoster().version(), digest, proposals)));
+    }
+  }
+
+  /** A radio's new relay prepares round 1 without a request. */
+  private void skipRelayRound(Attempt attempt) {
+    if (membership.isRadio(localPost.getPostId())) {
+      attempt.highestRound = Math.max(1, attempt.highestRound);
     }
   }
 

@@ -224,12 +224,13 @@ final class PeerLink {
   }
 
   private void updatePathQuality(long activeMillis) {
-    boolean isHeard = !peer.detector.isSilent();
+    // What a fall of a link's rate has dropped needs seconds for its retransmission.
+    boolean expectsProgress = !peer.detector.isSilent() && peer.detector.getIntervalFactor() == 1;
     peer.progress.updateQuality(
-        isHeard && session.outbound.hasUnacknowledged()
+        expectsProgress && session.outbound.hasUnacknowledged()
             ? session.outbound.getFirstUnacknowledged()
             : 0,
-        isHeard && session.inbound.hasGap() ? session.inbound.getFirstMissing() : 0,
+        expectsProgress && session.inbound.hasGap() ? session.inbound.getFirstMissing() : 0,
         peer.path.getRoundTripMillis(),
         activeMillis);
   }

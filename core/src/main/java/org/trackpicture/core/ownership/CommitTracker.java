@@ -19,13 +19,18 @@ final class CommitTracker {
   /** By standby, the notices above the commit. The owner limits its unsaved entries. */
   private final List<ArrayDeque<Notice>> openNotices;
 
+  /** The elements of {@code openNotices} for which a commit waits. */
+  private List<ArrayDeque<Notice>> requiredNotices;
+
   private final long[] noticedIndexes = {-1, -1};
+  private long minSavedAtMillis;
   private long commitIndex = -1;
 
   CommitTracker(Grant grant, Consumer<Commit> onCommit) {
     this.grant = grant;
     this.onCommit = onCommit;
     openNotices = grant.standbys().stream().map(standby -> new ArrayDeque<Notice>()).toList();
+    requiredNotices = openNotices;
   }
 
   /** Returns the last saved index, or -1 until every standby has synced the epoch's start. */
@@ -51,10 +56,32 @@ final class CommitTracker {
     if (notice.index() > commitIndex) {
       openNotices.get(standbyIndex).add(notice);
     }
-    while (openNotices.stream().noneMatch(ArrayDeque::isEmpty)) {
+    computeCommits();
+  }
+
+  /**
+   * Stops waiting for a standby that the decided {@code next} has removed. What the remaining
+   * members hold is saved from {@code clusterMillis} on, a round trip before {@code next} starts.
+   */
+  void onNextGrant(Grant next, long clusterMillis) {
+    if (next.epoch() == grant.epoch() + 1
+        && next.generation() == grant.generation()
+        && grant.getMembers().containsAll(next.getMembers())) {
+      requiredNotices =
+          grant.standbys().stream()
+              .filter(next.getMembers()::contains)
+              .map(standby -> openNotices.get(grant.standbys().indexOf(standby)))
+              .toList();
+      minSavedAtMillis = requiredNotices.size() < openNotices.size() ? clusterMillis : 0;
+      computeCommits();
+    }
+  }
+
+  private void computeCommits() {
+    while (requiredNotices.stream().noneMatch(ArrayDeque::isEmpty)) {
       long index = Long.MAX_VALUE;
-      long savedAtMillis = Long.MIN_VALUE;
-      for (ArrayDeque<Notice> notices : openNotices) {
+      long savedAtMillis = minSavedAtMillis;
+      for (ArrayDeque<Notice> notices : requiredNotices) {
         index = Math.min(index, notices.getFirst().index());
         savedAtMillis = Math.max(savedAtMillis, notices.getFirst().syncedAtMillis());
       }

@@ -72,9 +72,10 @@ public final class OwnershipFactory {
     this.membership = membership;
     this.consensus = consensus;
     this.dissemination = dissemination;
+    partnerMonitor = new PartnerMonitor(clock, links, recordLog, localPost, membership);
     placement =
-        new Placement(clock, settings, recordLog, membership, dissemination::predictRelayId);
-    partnerMonitor = new PartnerMonitor(clock, links, localPost, membership);
+        new Placement(
+            clock, settings, recordLog, membership, partnerMonitor, dissemination::predictRelayId);
     linkDegradation = new LinkDegradation(clock, settings, links, membership);
     historyTransfer = new HistoryTransfer(settings, messenger, membership, dissemination);
     pacer = new TransferPacer(clock, links, membership);
@@ -252,12 +253,11 @@ public final class OwnershipFactory {
   Reconfiguration createReconfiguration(ShardMember member, Grant grant) {
     return new Reconfiguration(
         clock,
-        links,
         membership,
         consensus,
         placement,
         linkDegradation,
-        new MemberHealth(links, recordLog, membership, placement, partnerMonitor, grant),
+        partnerMonitor,
         new ShardRecovery(
             clock,
             messenger,

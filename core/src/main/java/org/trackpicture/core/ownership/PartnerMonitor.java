@@ -3,6 +3,7 @@ package org.trackpicture.core.ownership;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
@@ -10,34 +11,45 @@ import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.SelfAssessment;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Network;
+import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
 
 /**
- * Decides when another member of a group is lost. A post that hears no quorum is probably the one
- * that is cut off, so it treats no partner as lost, and a blackout changes no epoch. Both members
- * see a fault of the path between them, so the one with the better other paths acts.
+ * Gives each partner of this post's groups a {@link Verdict}. A post that hears no quorum is
+ * probably the one that is cut off, so it treats no partner as lost, and a blackout changes no
+ * epoch. Both members see a fault of the path between them, so the one with the better other paths
+ * acts.
  */
 final class PartnerMonitor {
-  private static final long NEVER = Long.MAX_VALUE;
+  /** From best to worst. */
+  enum Verdict {
+    HEALTHY,
 
-  /** Other posts must have been heard this shortly before a suspicion began, or later. */
-  private static final long QUORUM_FRESHNESS_MILLIS = 300;
+    /** It has missed heartbeats, which an outage of this post can explain. */
+    SILENT,
 
-  private static final long SHORT_OUTAGE_MILLIS = 1_500;
+    /** It will probably fail, so the reversible steps of its replacement can start. */
+    SUSPECT,
 
-  /** After this post's own outage, partners get this long to be heard again. */
-  private static final long SHORT_OUTAGE_GRACE_MILLIS = 200;
-
-  private static final long LONG_OUTAGE_GRACE_MILLIS = 3_000;
+    /** It is lost, or it cannot do its work and another post can. */
+    FAILED
+  }
 
   /** The time in which a partner proposes the next epoch and this post learns the result. */
-  static final long DEFERRAL_MILLIS = 6_000;
-
-  private static final int PARTITION_PARTNER_COUNT = 3;
+  static final long DEFERRAL_MILLIS = 2L * TimeBase.VOTE_BOUND_MILLIS;
 
   /** Two heartbeats of a group. An outage of this post silences all peers within less. */
-  static final long OUTAGE_SPREAD_MILLIS = 150;
+  private static final long OUTAGE_SPREAD_MILLIS = 150;
+
+  /** Other posts must have been heard this shortly before a suspicion began, or later. */
+  private static final long QUORUM_FRESHNESS_MILLIS = 2 * OUTAGE_SPREAD_MILLIS;
+
+  private static final long OVERDUE_SYNC_MILLIS = TimeBase.ROUND_TRIP_BOUND_MILLIS / 2;
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final int PARTITION_PARTNER_COUNT = 3;
 
   /** A silence of a partner, from the time at which it is overdue. */
   private static final class Silence {
@@ -49,6 +61,7 @@ final class PartnerMonitor {
 
   private final Clock clock;
   private final Links links;
+  private final RecordLog recordLog;
   private final LocalPost localPost;
   private final Membership membership;
   private final Map<Integer, Silence> silences = new HashMap<>();
@@ -59,7 +72,9 @@ final class PartnerMonitor {
   private BitSet partnerIds = new BitSet();
   private long outageAtMillis = Long.MIN_VALUE / 2;
 
-  PartnerMonitor(Clock clock, Links links, LocalPost localPost, Membership membership) {
+  PartnerMonitor(
+      Clock clock, Links links, RecordLog recordLog, LocalPost localPost, Membership membership) {
+    this.recordLog = recordLog;
     this.clock = clock;
     this.links = links;
     this.localPost = localPost;
@@ -75,11 +90,6 @@ final class PartnerMonitor {
       }
     }
     partnerIds = newPartnerIds;
-  }
-
-  /** After an outage of this post, a quorum can be heard again before a partner is. */
-  long getSinceOutageMillis() {
-    return clock.getMonotonicMillis() - outageAtMillis;
   }
 
   void refreshPartners() {
@@ -114,11 +124,12 @@ final class PartnerMonitor {
     if (!membership
         .getReachability()
         .hasQuorumContactSince(startMillis - QUORUM_FRESHNESS_MILLIS)) {
+      // After this post's own outage, its partners need time to be heard again.
       silence.graceEndMillis =
           nowMillis
-              + (nowMillis - startMillis < SHORT_OUTAGE_MILLIS
-                  ? SHORT_OUTAGE_GRACE_MILLIS
-                  : LONG_OUTAGE_GRACE_MILLIS);
+              + (nowMillis - startMillis < TimeBase.ROUND_TRIP_BOUND_MILLIS
+                  ? OUTAGE_SPREAD_MILLIS + TimeBase.REFRESH_INTERVAL_MILLIS
+                  : TimeBase.VOTE_BOUND_MILLIS);
     }
     if (silence.suspectedAtMillis != NEVER) {
       // On a LAN, the takeover ends the suspicion before the membership's next refresh.
@@ -134,19 +145,71 @@ final class PartnerMonitor {
         : 1 + clock.getMonotonicMillis() - silence.suspectedAtMillis;
   }
 
-  boolean isLost(Incarnation partner) {
-    if (!localPost.getRoster().isMember(partner.postId()) || !localPost.isNewest(partner)) {
-      return true;
+  /** Judges the contact with {@code partner}. See also {@link Placement#shouldReplace}. */
+  Verdict assessPartner(Incarnation partner) {
+    int postId = partner.postId();
+    Silence silence = silences.get(postId);
+    long nowMillis = clock.getMonotonicMillis();
+    if (!localPost.getRoster().isMember(postId)
+        || !localPost.isNewest(partner)
+        || (silence != null
+            && nowMillis >= Math.max(silence.suspectedAtMillis, silence.graceEndMillis)
+            && !defersTo(postId, silence.suspectedAtMillis))) {
+      return Verdict.FAILED;
     }
-    return hasTimedOut(partner.postId());
+    // After an outage of this post, a quorum can be heard again before a partner is.
+    long sinceOutageMillis = nowMillis - outageAtMillis;
+    boolean isSuspect =
+        links.isOverdue(postId)
+            ? sinceOutageMillis >= OUTAGE_SPREAD_MILLIS
+                && membership
+                    .getReachability()
+                    .hearsQuorumSince(links.getLastHeardMillis(postId) + OUTAGE_SPREAD_MILLIS)
+            : links.isUnheardBy(postId) && sinceOutageMillis > TimeBase.VOTE_BOUND_MILLIS;
+    if (isSuspect) {
+      return Verdict.SUSPECT;
+    }
+    return links.isSilent(postId) ? Verdict.SILENT : Verdict.HEALTHY;
   }
 
-  /** Returns whether {@code partnerId} is suspected, and no fault of this post explains that. */
-  boolean hasTimedOut(int partnerId) {
-    Silence silence = silences.get(partnerId);
-    return silence != null
-        && clock.getMonotonicMillis() >= Math.max(silence.suspectedAtMillis, silence.graceEndMillis)
-        && !defersTo(partnerId, silence.suspectedAtMillis);
+  /** Returns whether {@code candidate} cannot complete its copy soon. */
+  boolean isUnusable(Incarnation candidate) {
+    return assessPartner(candidate) == Verdict.FAILED
+        || !membership.isAvailable(candidate.postId())
+        || hasStalledDisk(candidate.postId());
+  }
+
+  /**
+   * Returns whether the link or the disk of {@code standbyId} shows a sign that often precedes its
+   * failure, and as often passes.
+   *
+   * @param noticeWaitMillis how long a result of this owner has waited for it, or 0
+   */
+  boolean isStrained(int standbyId, long noticeWaitMillis) {
+    SelfAssessment self = membership.getSelfAssessment();
+    long roundTripMillis = links.getRoundTripMillis(standbyId);
+    // If neither the path nor this post explains the wait, the standby's disk does.
+    return self.isPeerLinkFull(standbyId)
+        || (noticeWaitMillis > roundTripMillis + OVERDUE_SYNC_MILLIS
+            && !membership.hasRadioEnd(standbyId)
+            && !self.hasShortQueue(standbyId)
+            && links.getQueuedBytes(standbyId, Channel.LOG) == 0
+            && links.getUnacknowledgedMillis(standbyId) < roundTripMillis + OVERDUE_SYNC_MILLIS / 2
+            && recordLog.getSyncWaitMillis() < OVERDUE_SYNC_MILLIS / 2
+            && !recordLog.isSlow()
+            && !self.isOverloaded());
+  }
+
+  /** Returns whether this owner's entries queue for {@code slowId}, and not for {@code otherId}. */
+  boolean isSlowerStandby(int slowId, int otherId) {
+    return IntStream.of(slowId, otherId)
+            .allMatch(
+                postId ->
+                    localPost.getRoster().isMember(postId)
+                        && !membership.hasRadioEnd(postId)
+                        && !links.isSilent(postId))
+        && links.getQueuedBytes(slowId, Channel.LOG) > membership.getPathBytesPerSecond(slowId)
+        && links.getQueuedBytes(otherId, Channel.LOG) <= Network.MAX_DATAGRAM_BYTES;
   }
 
   /** Returns whether {@code partner} is heard, but cannot do its work through its own fault. */

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.PlacementPlanner;
 import org.trackpicture.core.host.Clock;
@@ -30,6 +31,7 @@ final class Placement {
   private final ClusterSettings settings;
   private final RecordLog recordLog;
   private final Membership membership;
+  private final PartnerMonitor partnerMonitor;
   private final PlacementPlanner planner;
   private final IntSupplier relayPredictor;
   private long nextMoveMillis;
@@ -39,12 +41,14 @@ final class Placement {
       ClusterSettings settings,
       RecordLog recordLog,
       Membership membership,
+      PartnerMonitor partnerMonitor,
       IntSupplier relayPredictor) {
     this.clock = clock;
     this.settings = settings;
     this.recordLog = recordLog;
     this.relayPredictor = relayPredictor;
     this.membership = membership;
+    this.partnerMonitor = partnerMonitor;
     planner = membership.getPlanner();
   }
 
@@ -181,11 +185,43 @@ final class Placement {
         && membership.getPeerIds().stream().filter(membership::isEligible).count() >= 2;
   }
 
+  /** Returns whether {@code member} cannot do its work in {@code grant}, and another post can. */
+  boolean shouldReplace(Grant grant, Incarnation member) {
+    int localId = membership.getLocalPostId();
+    int postId = member.postId();
+    boolean isOwner = member.equals(grant.owner());
+    boolean isSlow =
+        membership.isDegraded(postId)
+            || membership.getSelfAssessment().isPeerLinkOverflowing(postId);
+    if (isSlow && isOwner && shouldRelieveOwner(grant)) {
+      return true;
+    } else if (grant.owner().postId() == localId
+        && grant.standbys().stream()
+            .anyMatch(other -> partnerMonitor.isSlowerStandby(postId, other.postId()))) {
+      membership.recordOutage(postId);
+      return true;
+    }
+    boolean isFailing = partnerMonitor.isFailing(member);
+    if (!isFailing && (!isSlow || isOwner || membership.isDegraded(localId))) {
+      return false;
+    }
+    List<Integer> standbyIds = selectStandbys(grant.shard(), Set.of());
+    if (standbyIds.isEmpty() || standbyIds.contains(postId)) {
+      return false;
+    }
+    int otherId = standbyIds.get(0);
+    // A post that has just started cannot catch up while a stalled standby confirms nothing.
+    if (isFailing && partnerMonitor.hasStalledDisk(postId)) {
+      return !membership.isDraining(otherId) && !membership.isImpaired(otherId);
+    }
+    return membership.isEligible(otherId) && (isFailing || !membership.isRadio(otherId));
+  }
+
   /**
    * Returns whether this standby should take the shard from an owner whose fast link has fallen to
    * a radio's rate. A handoff would run its vote over that link.
    */
-  boolean shouldRelieveOwner(Grant grant) {
+  private boolean shouldRelieveOwner(Grant grant) {
     int localId = membership.getLocalPostId();
     return !membership.isRadio(localId)
         && membership.isStable(localId)

@@ -1,6 +1,7 @@
 package org.trackpicture.core.ownership;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,8 +18,8 @@ import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.TimeBase;
-import org.trackpicture.core.link.Links;
-import org.trackpicture.core.ownership.MemberHealth.Verdict;
+import org.trackpicture.core.ownership.PartnerMonitor.Verdict;
+import org.trackpicture.core.placement.PlacementPolicy;
 
 /**
  * Decides which grant this post proposes after the present one. Any member can propose a grant of
@@ -47,22 +48,18 @@ final class Reconfiguration {
     PROPOSED
   }
 
-  /** A vote that another post has prepared starts within this time, or prepares again. */
-  private static final long ABANDONED_BALLOT_MILLIS = TimeBase.TAKEOVER_BOUND_MILLIS;
-
-  /** After a failed copy, its candidate is avoided and planned moves pause for this long. */
-  private static final long RETRY_DELAY_MILLIS = 5_000;
+  /** The pause after a failed copy, and the age at which another post's ballot is abandoned. */
+  private static final long RETRY_DELAY_MILLIS = TimeBase.TAKEOVER_BOUND_MILLIS;
 
   /** An owner that hands off waits this long for its last results, less the vote's round trip. */
   private static final long RESULT_TIMEOUT_MILLIS = 500;
 
   private final Clock clock;
-  private final Links links;
   private final Membership membership;
   private final Consensus consensus;
   private final Placement placement;
   private final LinkDegradation linkDegradation;
-  private final MemberHealth health;
+  private final PartnerMonitor partnerMonitor;
   private final ShardRecovery recovery;
   private final ShardMember member;
   private final CandidateCopies copies;
@@ -83,22 +80,20 @@ final class Reconfiguration {
 
   Reconfiguration(
       Clock clock,
-      Links links,
       Membership membership,
       Consensus consensus,
       Placement placement,
       LinkDegradation linkDegradation,
-      MemberHealth health,
+      PartnerMonitor partnerMonitor,
       ShardRecovery recovery,
       ShardMember member,
       Grant grant) {
     this.clock = clock;
-    this.links = links;
     this.membership = membership;
     this.consensus = consensus;
     this.placement = placement;
     this.linkDegradation = linkDegradation;
-    this.health = health;
+    this.partnerMonitor = partnerMonitor;
     this.recovery = recovery;
     this.member = member;
     this.grant = grant;
@@ -147,9 +142,13 @@ final class Reconfiguration {
 
   private Map<Incarnation, Verdict> assessPartners() {
     Map<Incarnation, Verdict> verdicts = new LinkedHashMap<>();
-    partners.forEach(partner -> verdicts.put(partner, health.assessMember(partner)));
+    for (Incarnation partner : partners) {
+      Verdict verdict = partnerMonitor.assessPartner(partner);
+      boolean hasFailed = verdict == Verdict.FAILED || placement.shouldReplace(grant, partner);
+      verdicts.put(partner, hasFailed ? Verdict.FAILED : verdict);
+    }
     // The copy itself can make its candidate look too busy to replace a failing owner.
-    if (member.isSealed() && !copies.isEmpty() && health.isFailing(grant.owner())) {
+    if (member.isSealed() && !copies.isEmpty() && partnerMonitor.isFailing(grant.owner())) {
       verdicts.put(grant.owner(), Verdict.FAILED);
     }
     return verdicts;
@@ -212,19 +211,29 @@ final class Reconfiguration {
   }
 
   /**
-   * Returns the member that runs the group's votes. The owner of the first ballot comes first,
-   * because it needs no prepare phase. A radio's vote would be slow.
+   * Returns the member that runs the group's votes. The holder of the highest ballot comes first,
+   * because it needs no prepare phase, and then the nearest member. A radio's vote would be slow.
    */
   private Incarnation selectVoteRunner(Map<Incarnation, Verdict> verdicts) {
-    return Stream.of(grant.getBallotOwner(), grant.owner(), grant.getLastStandby(), grant.standby())
+    Incarnation holder = consensus.getBallotHolder(grant);
+    return Stream.of(holder, grant.owner(), grant.getLastStandby(), grant.standby())
         .filter(other -> other.equals(local) || verdicts.get(other) == Verdict.HEALTHY)
-        .filter(other -> !membership.isRadio(other.postId()))
-        .findFirst()
-        .orElse(local);
+        .min(Comparator.comparingInt(other -> rankVoteRunner(other.postId(), other.equals(holder))))
+        .orElseThrow();
+  }
+
+  private int rankVoteRunner(int postId, boolean holdsBallot) {
+    if (membership.isRadio(postId)) {
+      return Integer.MAX_VALUE;
+    }
+    float delayMillis = membership.getLinkDelayMillis(postId);
+    return holdsBallot ? -1 : Math.round(delayMillis / PlacementPolicy.DELAY_CLASS_MILLIS);
   }
 
   private boolean needsPreparePhase(Map<Incarnation, Verdict> verdicts) {
-    return !local.equals(grant.getBallotOwner()) && selectVoteRunner(verdicts).equals(local);
+    return selectVoteRunner(verdicts).equals(local)
+        && !(local.equals(grant.getBallotOwner())
+            && local.equals(consensus.getBallotHolder(grant)));
   }
 
   private void proposeGrant(
@@ -247,7 +256,12 @@ final class Reconfiguration {
   private void watchDelegate() {
     Map<Incarnation, Verdict> verdicts = assessPartners();
     Verdict verdict = verdicts.get(getIncarnations(List.of(proposer.getDelegateId())).get(0));
-    if (verdict == Verdict.FAILED || proposer.getProposalAgeMillis() > TimeBase.VOTE_BOUND_MILLIS) {
+    // While an announcement is on its way, two members can each leave the vote to the other.
+    boolean isMutual =
+        proposer.findDelegatedProposal() != null && selectVoteRunner(verdicts).equals(local);
+    if (verdict == Verdict.FAILED
+        || isMutual
+        || proposer.getProposalAgeMillis() > TimeBase.VOTE_BOUND_MILLIS) {
       if (verdicts.containsValue(Verdict.HEALTHY)
           && verdicts.containsValue(Verdict.FAILED)
           && !member.lacksRecoveredLog()) {
@@ -347,7 +361,8 @@ final class Reconfiguration {
     List<Integer> failedIds =
         copies.getCandidates().stream()
             .filter(
-                candidate -> copies.hasFailed(candidate.postId()) || health.isUnusable(candidate))
+                candidate ->
+                    copies.hasFailed(candidate.postId()) || partnerMonitor.isUnusable(candidate))
             .map(Incarnation::postId)
             .toList();
     if (!failedIds.isEmpty()) {
@@ -402,7 +417,11 @@ final class Reconfiguration {
         && plannedIds.isEmpty()
         && clock.getMonotonicMillis() >= retryMillis
         && owner != null
-        && partners.stream().noneMatch(health::mayBeCutOffWith)) {
+        && partners.stream()
+            .noneMatch(
+                partner ->
+                    partnerMonitor.mayBeCutOffWith(partner.postId())
+                        || partnerMonitor.assessPartner(partner) != Verdict.HEALTHY)) {
       plannedIds = placement.selectNextGroup(grant, owner.isInstalled());
       setCandidates(
           plannedIds.stream().filter(postId -> !grant.getMemberIds().contains(postId)).toList(),
@@ -414,7 +433,7 @@ final class Reconfiguration {
     if (!owner.isStopped()) {
       if (!copies.isCurrent()
           || copies.getCandidates().stream()
-              .anyMatch(candidate -> links.isSilent(candidate.postId()))) {
+              .anyMatch(candidate -> partnerMonitor.assessPartner(candidate) != Verdict.HEALTHY)) {
         copies.openGate();
         return;
       }
@@ -452,7 +471,12 @@ final class Reconfiguration {
 
   /** Returns whether this post need not wait for a prepare phase. */
   private boolean prepareEpoch() {
-    if (leavesVotesToFastPosts()) {
+    boolean isVoteLocal =
+        copies.isUrgent()
+            && copies.getCandidates().stream()
+                .anyMatch(
+                    candidate -> !consensus.getProposer().isFasterThrough(candidate.postId()));
+    if (leavesVotesToFastPosts() && !isVoteLocal) {
       return true;
     }
     consensus.prepareEpoch(grant.shard(), grant.epoch() + 1);
@@ -465,8 +489,8 @@ final class Reconfiguration {
    */
   private void keepBallotReady() {
     if (owner != null
-        && health.isStrained(
-            grant.getBallotOwner(), owner.getNoticeWaitMillis(grant.getBallotOwner()))) {
+        && partnerMonitor.isStrained(
+            grant.getBallotOwner().postId(), owner.getNoticeWaitMillis(grant.getBallotOwner()))) {
       prepareEpoch();
     } else if (local.equals(grant.getBallotOwner())) {
       long nowMillis = clock.getMonotonicMillis();
@@ -475,7 +499,7 @@ final class Reconfiguration {
         foreignRound = round;
         foreignRoundSinceMillis = nowMillis;
       }
-      if (round > 0 && nowMillis - foreignRoundSinceMillis >= ABANDONED_BALLOT_MILLIS) {
+      if (round > 0 && nowMillis - foreignRoundSinceMillis >= RETRY_DELAY_MILLIS) {
         prepareEpoch();
       }
     }

@@ -238,6 +238,9 @@ final class ShardMember {
     Map<Integer, Notice> notices = new TreeMap<>(earlyNotices);
     earlyNotices.clear();
     notices.forEach(this::onNotice);
+    if (previousCommits != null) {
+      previousCommits.onNextGrant(newGrant, membership.getClusterTimeMillis());
+    }
     waitingRequests.releaseFirstRequests();
   }
 
@@ -401,12 +404,11 @@ final class ShardMember {
 
   void runDueTasks(long nowMillis) {
     if (!waitingRequests.isEmpty()) {
-      // On a radio's link, one shard's backlog would delay the start of the other shards' epochs.
-      waitingRequests.releaseRequests(
-          mustRequestsWait()
-              || (ownerRole != null
-                  && !ownerRole.isInstalled()
-                  && membership.hasRadioEnd(partners.get(0).postId())));
+      boolean isPaced = ownerRole != null && membership.hasRadioEnd(partners.get(0).postId());
+      waitingRequests.releaseRequests(isPaced || mustRequestsWait());
+      if (ownerRole != null && isPaced && !mustRequestsWait()) {
+        waitingRequests.releaseNewestRequests(ownerRole.isInstalled());
+      }
     }
     if (ownerRole != null) {
       ownerRole.runDueTasks(nowMillis);

@@ -71,7 +71,7 @@ public final class PlacementPolicy {
   private static final double RADIO_PAIR_DISCOUNT_MILLIS = 1_200;
 
   /** Owners whose delays differ by less have the same claim to low-delay standbys. */
-  static final int DELAY_CLASS_MILLIS = 150;
+  public static final int DELAY_CLASS_MILLIS = 150;
 
   private static final int MAX_SWEEP_COUNT = 4;
 

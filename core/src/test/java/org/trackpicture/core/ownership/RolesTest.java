@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.facts.ShardRecord;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
@@ -52,6 +53,30 @@ class RolesTest {
     assertThat(List.of(record.readUnsignedInt(), record.readUnsignedInt())).containsExactly(0, 1);
     assertThat(LogBatch.readFrom(record).records())
         .noneMatch(ShardRecord.HiddenFacts.class::isInstance);
+  }
+
+  @Test
+  void standbyThatKnowsTheNextGrantStoresALateEntryWithoutANotice() {
+    Grant first = shard.getGrant();
+    StoredLog storedLog = shard.standby.ownership.getMember(0).getStoredLog();
+    shard.standby.learnGrant(
+        new Grant(0, 2, first.owner(), first.standbys(), 0, Grant.Reason.HANDOFF));
+    submitReport(shard.owner);
+    shard.runUntil(() -> storedLog.getPosition().index() > 0);
+
+    assertThat(storedLog.getPosition().epoch()).isEqualTo(1);
+    assertThat(shard.standby.getCount("picture_states_received")).isZero();
+  }
+
+  @Test
+  void logWithALowerPositionReplacesNoStoredLog() {
+    submitReport(shard.owner);
+    shard.runUntil(() -> !results.isEmpty());
+    StoredLog storedLog = shard.standby.ownership.getMember(0).getStoredLog();
+
+    storedLog.storeIfHigher(1, new ShardLog());
+
+    assertThat(storedLog.getLog().getTracks()).hasSize(1);
   }
 
   @Test

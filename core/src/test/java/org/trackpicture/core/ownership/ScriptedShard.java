@@ -100,7 +100,7 @@ public final class ScriptedShard {
       }
     }
 
-    private void learnGrant(Grant grant) {
+    void learnGrant(Grant grant) {
       grantsByEpoch.put(grant.epoch(), grant);
       post.grants.putGrant(grant, 0);
       ownership.onGrant(grant);

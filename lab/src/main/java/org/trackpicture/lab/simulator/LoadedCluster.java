@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -40,12 +42,15 @@ final class LoadedCluster {
     long overloadedCount;
     long otherRefusedCount;
     long unknownCount;
+    final Set<Integer> failedShards = new TreeSet<>();
 
     long getTotalCount() {
       return acceptedCount + overloadedCount + otherRefusedCount + unknownCount;
     }
 
-    private void addResult(Result result) {
+    private void addResult(int shard, Result result) {
+      if (result instanceof Result.Unknown || result instanceof Result.Refused)
+        failedShards.add(shard);
       if (result instanceof Result.Unknown) unknownCount++;
       else if (!(result instanceof Result.Refused refused)) acceptedCount++;
       else if (refused.reason() == RefusalReason.OVERLOADED) overloadedCount++;
@@ -192,7 +197,13 @@ final class LoadedCluster {
       machine
           .getProcess()
           .submitRequests(
-              requests, results -> results.forEach(getResultCounts(machine)::addResult));
+              requests,
+              results -> {
+                for (int index = 0; index < results.size(); index++) {
+                  int shard = cluster.settings.shardMap().getShard(requests.get(index).trackId());
+                  getResultCounts(machine).addResult(shard, results.get(index));
+                }
+              });
     }
   }
 }

@@ -54,6 +54,24 @@ class ReplicaGroupTest {
             Result.Saved.class, saved -> assertThat(saved.epoch()).isEqualTo(script.initialEpoch));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void updateThatALostStandbyLacksIsSavedWithTheGrantThatRemovesIt(int lostIndex) {
+    ScriptedCluster script =
+        ScriptedCluster.createUniform(new LinkClass("lossless", 10_000, 150, 0), 5, 1);
+    script.members.get(lostIndex).crashProcess();
+    Submission report = script.workload.submitReport(script.owner, script.trackId);
+    script.runUntil("the standby is removed", () -> script.getGrant().standbys().size() == 1);
+    long decidedAtMillis = script.cluster.scheduler.getTrueWallMillis();
+
+    assertThat(script.awaitResult(report))
+        .isInstanceOfSatisfying(
+            Result.Saved.class,
+            saved -> assertThat(saved.savedAtMillis()).isGreaterThan(decidedAtMillis - 50));
+    // The start of the next epoch takes a round trip of 600 ms.
+    assertThat(script.cluster.scheduler.getTrueWallMillis() - decidedAtMillis).isLessThan(100);
+  }
+
   @Test
   void followerShowsAnUpdateAfterTwoHops() {
     ScriptedCluster script =

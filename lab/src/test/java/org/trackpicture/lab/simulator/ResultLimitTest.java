@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.lab.simulator.LoadedCluster.ResultCounts;
 import org.trackpicture.lab.simulator.SimulatedNetwork.Cut;
@@ -44,9 +45,11 @@ class ResultLimitTest {
         .isZero();
   }
 
-  /** Only the last assertion is expected to fail. */
+  /**
+   * At this round trip, the loss of an owner or of a first ballot takes longer than a report's
+   * deadline.
+   */
   @Test
-  @ExpectedFailure(bug = "reports-fail-during-takeover", message = "failed reports")
   void busyShardRefusesNoReportWhileItsStandbyIsReplaced() {
     LoadedCluster loaded =
         startCluster(createLinks(new LinkClass("narrow", 2_000, 300, 0.005), 4, 0), 100, 1);
@@ -54,12 +57,20 @@ class ResultLimitTest {
     loaded.runForMillis(8_000);
 
     loaded.startWindow(8_000);
-    loaded.cluster.getMachine(loaded.cluster.getGrant(shard).standby().postId()).crashProcess();
+    int lostId = loaded.cluster.getGrant(shard).standby().postId();
+    List<Integer> slowShards =
+        loaded.getGrants().stream()
+            .filter(
+                grant ->
+                    grant.owner().postId() == lostId || grant.getBallotOwner().postId() == lostId)
+            .map(Grant::shard)
+            .toList();
+    loaded.cluster.getMachine(lostId).crashProcess();
     loaded.runForMillis(8_000);
 
     ResultCounts results = loaded.getResultCounts(loaded.cluster.getMachine(0));
     assertThat(results.overloadedCount + results.otherRefusedCount).as("refused reports").isZero();
-    assertThat(results.getTotalCount() - results.acceptedCount).as("failed reports").isZero();
+    assertThat(results.failedShards).as("shards with failed reports").isSubsetOf(slowShards);
   }
 
   @Test

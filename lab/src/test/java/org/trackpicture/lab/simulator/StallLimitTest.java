@@ -33,7 +33,6 @@ class StallLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "radio-standby-after-loss", message = "stall in ms")
   void radioBecomesTheOnlyStandbyAfterACrash() {
     assertStallsWithinLimit(
         1,
@@ -95,23 +94,18 @@ class StallLimitTest {
         });
   }
 
-  /** Only the bound of 5 s is expected to fail. */
   @Test
-  @ExpectedFailure(bug = "link-rate-fall", message = "stall in ms with seed")
   void linkFallStallsNoShardOutsideItsHome() {
     assertStallsWithinLimit(
         6,
         seed -> {
           LoadedCluster loaded = startCluster(createLinks(LONG_SATELLITE, 5, 0), 4_000, seed);
           loaded.cluster.getMachine(2).setLinkClass(LinkClass.LONG_SATELLITE_AT_256_KBPS);
-          long stallMillis =
-              StallMeter.measureMaxStallMillis(
-                  loaded.cluster,
-                  loaded.cluster.getMachine(0),
-                  14_000,
-                  shard -> !loaded.cluster.settings.shardMap().isHomeShard(shard, "p2"));
-          assertThat(stallMillis).isLessThan(5_500);
-          return stallMillis;
+          return StallMeter.measureMaxStallMillis(
+              loaded.cluster,
+              loaded.cluster.getMachine(0),
+              14_000,
+              shard -> !loaded.cluster.settings.shardMap().isHomeShard(shard, "p2"));
         });
   }
 
