@@ -124,6 +124,7 @@ final class Picture {
       int slot = guessedSlots[position];
       if (slot < slotCount) {
         checksum += rows[slot * ROW_LENGTH] + rows[slot * ROW_LENGTH + ROW_LENGTH - 1];
+        checksum += extents.prefetchSlot(slot);
         checksum += ids[slot] == null || attributesBySlot[slot] == null ? 1 : 0;
       }
     }

@@ -1,5 +1,6 @@
 package org.trackpicture.server.fanout;
 
+import org.trackpicture.core.track.Attributes;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.trackpicture.core.track.TrackFilter;
@@ -22,7 +23,12 @@ final class TrackExtents {
   private static final int AFFILIATION_MASK = 5;
   private static final int EXPIRY_SECONDS = 6;
   private static final int ROW_LENGTH = 7;
-  private static final int SLOT_LENGTH = 2 * ROW_LENGTH;
+
+  // After the rows: what the slot's present attributes imply, or 0. Reading them misses the cache.
+  private static final int CACHED_MASKS = 2 * ROW_LENGTH;
+  private static final int CACHED_STALE_SECONDS = CACHED_MASKS + 1;
+  private static final int SLOT_LENGTH = CACHED_STALE_SECONDS + 1;
+  private static final int MASK_BITS = 16;
 
   private int[] rows = new int[0];
 
@@ -34,7 +40,13 @@ final class TrackExtents {
     Arrays.fill(rows, slot * SLOT_LENGTH, endIndex, 0);
   }
 
+  /** Reads the cache lines of {@code slot}, and returns a meaningless value. */
+  int prefetchSlot(int slot) {
+    return rows[slot * SLOT_LENGTH] + rows[slot * SLOT_LENGTH + SLOT_LENGTH - 1];
+  }
+
   /** A compacted step can hide states, so the box includes both of its ends. */
+  @SuppressWarnings("ReferenceEquality")
   void addStep(int slot, TrackState previous, TrackState track, long nowNanos) {
     int row = slot * SLOT_LENGTH;
     if (!isActive(row + ROW_LENGTH, nowNanos)) {
@@ -50,11 +62,21 @@ final class TrackExtents {
 
     addPosition(row, previous);
     addPosition(row, track);
-    rows[row + DOMAIN_MASK] |= 1 << previous.attributes().domain().ordinal();
-    rows[row + AFFILIATION_MASK] |= 1 << previous.attributes().getShownAffiliation().ordinal();
+    Attributes attributes = previous.attributes();
+    if (rows[row + CACHED_MASKS] == 0) {
+      rows[row + CACHED_MASKS] =
+          (1 << attributes.domain().ordinal())
+              | (1 << (MASK_BITS + attributes.getShownAffiliation().ordinal()));
+      rows[row + CACHED_STALE_SECONDS] = (int) (attributes.getStaleAfterMillis() / 1000);
+    }
+    rows[row + DOMAIN_MASK] |= rows[row + CACHED_MASKS] & ((1 << MASK_BITS) - 1);
+    rows[row + AFFILIATION_MASK] |= rows[row + CACHED_MASKS] >>> MASK_BITS;
+    if (attributes != track.attributes()) {
+      rows[row + CACHED_MASKS] = 0;
+    }
     long expirySeconds =
         TimeUnit.NANOSECONDS.toSeconds(nowNanos)
-            + previous.attributes().getStaleAfterMillis() / 1000
+            + rows[row + CACHED_STALE_SECONDS]
             + STALE_RETENTION_SECONDS;
     rows[row + EXPIRY_SECONDS] =
         Math.max(rows[row + EXPIRY_SECONDS], (int) Math.min(Integer.MAX_VALUE, expirySeconds));

@@ -51,6 +51,7 @@ public final class ReplicaEntry {
   private Attributes attributes;
   private boolean isDropped;
   private boolean hasBeenAlert;
+  private boolean isUndated;
 
   public ReplicaEntry(int shard, int index, long serialNumber, TrackState state, long indexBound) {
     this.serialNumber = serialNumber;
@@ -60,6 +61,7 @@ public final class ReplicaEntry {
     id = state.id();
     attributes = state.attributes();
     hasBeenAlert = attributes.isAlert();
+    isUndated = attributes.quality().isUndated();
     setState(state);
   }
 
@@ -74,6 +76,11 @@ public final class ReplicaEntry {
   /** Returns whether any state was an alert. It saves the cache miss of reading the attributes. */
   public boolean hasBeenAlert() {
     return hasBeenAlert;
+  }
+
+  /** Like {@link #hasBeenAlert}, it saves a cache miss. */
+  public boolean isUndated() {
+    return isUndated;
   }
 
   /** Reads a field of each cache line that an update needs, and returns a meaningless value. */
@@ -110,6 +117,7 @@ public final class ReplicaEntry {
     if (attributes != state.attributes()) {
       attributes = state.attributes();
       hasBeenAlert |= attributes.isAlert();
+      isUndated = attributes.quality().isUndated();
     }
   }
 
