@@ -25,9 +25,15 @@ final class ArrivalWatermark implements SelectStrategy {
   /** A selector returns a limited number of keys per poll, so this many may not be all. */
   private static final int MAX_COMPLETE_POLL_COUNT = 128;
 
-  private static final ThreadLocal<ArrivalTime> WATERMARK = new ThreadLocal<>();
+  /** A long delay is remembered for about the time in which a result is due. */
+  private static final long DELAY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final ThreadLocal<ArrivalWatermark> INSTANCE = new ThreadLocal<>();
 
   private final LongSupplier clusterClock;
+  private ArrivalTime watermark;
+  private long maxDelayNanos;
+  private long maxDelayAtNanos;
 
   /** The start of the last poll that returned every ready socket. */
   private volatile ArrivalTime completePollTime;
@@ -35,6 +41,7 @@ final class ArrivalWatermark implements SelectStrategy {
   private ArrivalWatermark(LongSupplier clusterClock) {
     this.clusterClock = clusterClock;
     completePollTime = readClocks();
+    watermark = completePollTime;
   }
 
   /** Returns event loops on whose threads {@link #getWatermark} works. */
@@ -59,7 +66,16 @@ final class ArrivalWatermark implements SelectStrategy {
   }
 
   static ArrivalTime getWatermark() {
-    return Objects.requireNonNull(WATERMARK.get(), "the thread is not an HTTP event loop");
+    return getInstance().watermark;
+  }
+
+  private static ArrivalWatermark getInstance() {
+    return Objects.requireNonNull(INSTANCE.get(), "the thread is not an HTTP event loop");
+  }
+
+  /** Returns the calling event loop's longest time between two polls in the last seconds. */
+  static long getRecentMaxDelayMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(getInstance().maxDelayNanos);
   }
 
   /** Returns how long the data that the calling event loop reads now can have waited. */
@@ -76,7 +92,14 @@ final class ArrivalWatermark implements SelectStrategy {
   public int calculateStrategy(IntSupplier pollSockets, boolean hasTasks) throws Exception {
     ArrivalTime pollTime = readClocks();
     int readyCount = pollSockets.get();
-    WATERMARK.set(readyCount == 0 ? pollTime : completePollTime);
+    INSTANCE.set(this);
+    watermark = readyCount == 0 ? pollTime : completePollTime;
+    long delayNanos = pollTime.monotonicNanos() - completePollTime.monotonicNanos();
+    if (delayNanos >= maxDelayNanos
+        || pollTime.monotonicNanos() - maxDelayAtNanos > DELAY_MEMORY_NANOS) {
+      maxDelayNanos = delayNanos;
+      maxDelayAtNanos = pollTime.monotonicNanos();
+    }
     if (readyCount < MAX_COMPLETE_POLL_COUNT) {
       completePollTime = pollTime;
     }

@@ -20,6 +20,9 @@ final class RequestTimer {
    */
   private static final long MAX_CHARGED_MILLIS = 3_600;
 
+  /** After a pause of the process, a report must still be able to wait for a takeover. */
+  private static final long MAX_RECENT_DELAY_MILLIS = 750;
+
   private final PostHandle post;
   private final long startMillis;
 
@@ -34,11 +37,13 @@ final class RequestTimer {
 
   /**
    * Returns the timer of reports that the calling event loop has just read. A loop that is late
-   * also sends their results late, so its delay counts twice.
+   * also sends their results late, so its delay counts twice, or else one of its recent delays.
    */
   static RequestTimer createForReports(PostHandle post) {
+    long delayMillis = ArrivalWatermark.getDelayMillis();
+    long recentMillis = Math.min(ArrivalWatermark.getRecentMaxDelayMillis(), MAX_RECENT_DELAY_MILLIS);
     return new RequestTimer(
-        post, Math.min(2 * ArrivalWatermark.getDelayMillis(), MAX_CHARGED_MILLIS));
+        post, Math.min(delayMillis + Math.max(delayMillis, recentMillis), MAX_CHARGED_MILLIS));
   }
 
   /** Throws {@link ProblemException} if no time remains to parse further reports. */
