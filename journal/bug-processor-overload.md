@@ -39,3 +39,23 @@ The first two rows alternated, and the third ran afterwards, all on a busy machi
 API keeps its result per report. The bound is still missed. In one run, requests that were saved were answered after 9.8 s, so the event
 loops did not run for seconds. They got 250 of the process's 1,250 ms, and the compilers 400 ms. No deadline helps a thread that is not
 scheduled; lower priorities for the other threads were not tried.
+
+**Yielding to the event loops.** Under a control group's quota, every runnable thread gets the same share on a machine with free cores,
+so priorities do nothing. `StarvationMonitor` detects a process that gets under 0.15 core while its protocol thread is slow. Four real
+posts carried 60,000 tracks and 20,000 reports/s on four cores, and one with 1,300 reports/s and 13 consoles had a twentieth of a core for
+30 s. Each row adds to the one before it, and each value is one run:
+
+| Build | `MISSING_RESULT` | Slowest result, s | Longest stall, s |
+| --- | --- | --- | --- |
+| Before | 14,885 | 10.0 | 2.6 |
+| Results time out after 0.5 s; the protocol and fan-out threads sleep while a loop is late | 5,956; 7,096 | 6.8; 8.1 | 4.8; 3.3 |
+| The post says `cut_off` and sends no stall heartbeats; the fault comes 25 s later | 0; 7,151 | 4.7; 7.2 | 4.2; 3.7 |
+| Rejected: the protocol thread does not yield at first, so that it can announce its impairment | 7,098 | 8.7 | 3.1 |
+| **Chosen:** while a loop is late, reports get 503 without parsing, and new connections are closed | 0; 344; 601 | 4.7; 6.0; 5.5 | 4.3; 2.3; 2.9 |
+
+The two compilers still take 15 to 22 of the 50 ms a second, and one collection stops the process for up to 2.6 s. The JVM can pause neither,
+so the bound can still be missed by a second. The lab's sensors leave a post that closes their connection, which is part of the last row's gain.
+
+At half a core nothing is starved, but results came after up to 5.7 s (105 and 229 violations), because a collection or a throttled period
+followed the deadline. A request now also reserves its loop's longest recent delay, and two runs had none late. [cold-start.md](cold-start.md)
+has the warm-up.

@@ -324,3 +324,36 @@ A relay with a mirror has 125 MiB live, and a post without either 77. About 175 
 
 The options keep an expansion of 1% for a growing picture. Neither that value nor a division was measured. A young generation of 20 to 30% of
 the heap with a fixed marking threshold of 60% was rejected: the busiest posts of `field` then marked continuously, for up to 0.085 core.
+
+## The regression of 0.4.0
+
+Problem: the worst `brigade` post rose from 0.53-0.62 to 0.66-0.82 core, and from 458-478 to 532-733 MiB. Four satellite posts and a radio
+carried the whole load on four cores, so each was a member of six times as many tracks as in a brigade. Shares of a satellite post's 0.54 to 0.69 core:
+
+| Part | Share | Cause |
+| --- | --- | --- |
+| Collector | 22% | G1 marked every 6 s. Its young generation takes all free space, so its adaptive threshold was always exceeded. |
+| Relay and mirror | 7% on average; 0.09 and 0.07 core where they run | The full codec model |
+| History | 5% | Cache misses in 256 encoders |
+| Encoding `LOG_BATCH` | 4%, and a fifth of the allocation | Each move was written with all of its facts. |
+| Syncs | 6% | Two per batch. A bare one took 175 µs on that disk, so this is the floor; `O_DIRECT` saved a quarter in a C loop. |
+
+`RecordCodec` and polling were suspects, but neither is visible: in the full-scale simulator, all polls are about a tenth of the protocol's time.
+A walk of the heap found 160 to 190 MB live. The history's encoders had 40 MB, not 26. Attributes with their facts take 470 bytes in 13 objects
+per track, or 28 MB, and a standby and a mirror each held another copy.
+
+| Change | Its own gain, from one run each |
+| --- | --- |
+| `HeapSizer` starts a marking after 24 MB or a quarter of the live data has been promoted | Marking fell from 0.070-0.130 to 0-0.079 core, and at the radio from 0.041 to 0 in that window. It runs every 14 to 23 s. |
+| A move is stored without attributes | Allocation fell from 63-87 to 44-67 MB/s, and the log thread from 0.039 to 0.031 core. |
+| A mirror takes the replica's equal attributes | The largest live heap fell from 237 to 217 MB; the posts' roles differed between the runs. |
+| The history sorts by numeric keys | 0.002 core; the misses remain |
+| The replica and the fan-out cache what they read from a moved track's attributes | Not measured; those reads were 4.6% of the protocol's time and a quarter of the fan-out's. |
+| The first four together | The worst post fell from 0.65 to 0.58 core. Its resident memory stayed at 655 MiB. |
+
+The profile is now flat, and mostly cache misses. What remains, by estimate:
+
+- 64 history buckets would save 25 MB, but a track's hour would take four times as long to decode.
+- The facts of a track with one source could be 80 bytes instead of 290, with half of the objects to mark.
+- A mirror cannot decode lazily without a new 6 MB snapshot, because the codec's state depends on every frame.
+- An owner's own reports are encoded and decoded as if they were forwarded.

@@ -41,7 +41,8 @@ final class RequestTimer {
    */
   static RequestTimer createForReports(PostHandle post) {
     long delayMillis = ArrivalWatermark.getDelayMillis();
-    long recentMillis = Math.min(ArrivalWatermark.getRecentMaxDelayMillis(), MAX_RECENT_DELAY_MILLIS);
+    long recentMillis =
+        Math.min(ArrivalWatermark.getRecentMaxDelayMillis(), MAX_RECENT_DELAY_MILLIS);
     return new RequestTimer(
         post, Math.min(delayMillis + Math.max(delayMillis, recentMillis), MAX_CHARGED_MILLIS));
   }

@@ -1,8 +1,8 @@
 package org.trackpicture.server.fanout;
 
-import org.trackpicture.core.track.Attributes;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 

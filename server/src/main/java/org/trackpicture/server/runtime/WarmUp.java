@@ -22,9 +22,9 @@ import org.trackpicture.server.config.InitializedCluster;
 import org.trackpicture.server.config.PostSpec;
 
 /**
- * Makes the JVM load and compile the hot paths of an idle post, which would otherwise fail its
- * first seconds of load. It runs a small cluster inside the process, on loopback and with keys of
- * its own, because compiled code is valid only for the classes that it has seen.
+ * Makes the JVM load and compile the hot paths of a post with an empty picture, which would
+ * otherwise fail its first seconds of load. It runs a small cluster inside the process, on loopback
+ * and with keys of its own, because compiled code is valid only for the classes that it has seen.
  * journal/cold-start.md has the measurements.
  */
 final class WarmUp implements AutoCloseable {
@@ -82,6 +82,8 @@ final class WarmUp implements AutoCloseable {
 
   private void warmUpIfIdle(PostServer server, Path directory) {
     try {
+      // A process that ended during its warm-up has left this.
+      IoUtil.delete(directory.toFile(), true);
       if (server.getStatus().roster().posts().size() >= MIN_POST_COUNT && awaitIdlePost(server)) {
         long startNanos = System.nanoTime();
         boolean isNewCluster = server.getStatus().roster().history().isNone();
@@ -140,11 +142,13 @@ final class WarmUp implements AutoCloseable {
       throws IOException, InterruptedException {
     List<PostServer> servers = new ArrayList<>();
     try {
-      IoUtil.delete(directory.toFile(), true);
       InitializedCluster cluster = ClusterInitializer.initializeCluster(createSpec(), directory);
       List<PostConfig> configs =
           cluster.configFiles().values().stream().map(PostConfig::loadFile).toList();
       for (PostConfig config : configs) {
+        if (isOver.test(0)) {
+          return 0;
+        }
         servers.add(PostServer.startVolatileServer(config));
       }
       CompletableFuture<?> bootstrap = CompletableFuture.completedFuture(true);

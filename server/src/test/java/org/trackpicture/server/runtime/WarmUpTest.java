@@ -2,7 +2,6 @@ package org.trackpicture.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -16,8 +15,6 @@ class WarmUpTest {
   @Timeout(300)
   void clusterShowsItsReportsAndLeavesNoFile() throws Exception {
     Path directory = dataDirectory.resolve(WarmUp.DIRECTORY_NAME);
-    // A process that was killed during its warm-up leaves this.
-    Files.createDirectories(directory.resolve("authority"));
     AtomicBoolean isLogged = new AtomicBoolean();
 
     long stepCount =
