@@ -25,6 +25,7 @@ final class TextBudget {
   /**
    * Charges {@code state}, whose slot is {@code slot} or -1. Returns false if the frame is full.
    */
+  @SuppressWarnings("ReferenceEquality") // Reading the attributes would miss the cache.
   boolean tryAddState(TrackState state, int slot) {
     if (remainingCharacterCount < 0) {
       return false;
@@ -32,6 +33,9 @@ final class TextBudget {
     TrackState previous =
         slot < 0 || slot >= encoder.getSlotCount() ? null : encoder.getLastEncoded(slot);
     Attributes held = previous == null ? Attributes.NONE : previous.attributes();
+    if (held == state.attributes()) {
+      return true;
+    }
     addText(state.attributes().label(), held.label());
     addText(state.attributes().operatorLabel(), held.operatorLabel());
     for (Alert alert : state.attributes().alerts()) {
