@@ -12,6 +12,8 @@ not learned the intervals takes the [reporting source](reporting-source.md) for 
 cancels, once they are further apart than three standard deviations of their difference. While no source has shown motion, a step that only a bias
 can explain waits: one of more than three standard deviations and less than 2 km. An object at rest can therefore keep a silent source's
 position for half of the stale time, which costs age but no accuracy. A course from the last two positions alone would be noise for slow objects.
+The independent test then found that a single report from an observer was never shown. So a source's first report does not wait for a course once
+the position is 15 s old.
 
 Without stated velocities, 30 of 44,623 steps in `SeveralSensorsTest` go backwards (14 of 43,695 with them), and the mean error is 274 m
 (266 m with them, 335 m with one sensor).

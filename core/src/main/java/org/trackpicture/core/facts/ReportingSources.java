@@ -26,6 +26,9 @@ final class ReportingSources {
   /** Two sensors disagree by less than this, so a longer step is motion. */
   private static final double MAX_BIAS_METRES = 2_000;
 
+  /** A radar that still sees a track has reported it within this time. */
+  private static final long MAX_SCAN_MILLIS = 15_000;
+
   /** What the reports of one source show about one track. A source's bias cancels in them. */
   private final class SourceHistory {
     private Observation latest;
@@ -108,18 +111,24 @@ final class ReportingSources {
     long heldIntervalMillis = reporting == null ? 0 : reporting.intervalMillis;
     double heldErrorMetres = Kinematics.getErrorMetres(held.attributes().quality());
     double errorMetres = Kinematics.getErrorMetres(report.quality());
+    long ageMillis = precision.toMillis(report.observation().time() - held.observation().time());
     boolean isPreferred =
-        precision.toMillis(report.observation().time() - held.observation().time())
-                > OVERDUE_INTERVAL_COUNT * heldIntervalMillis
+        ageMillis > OVERDUE_INTERVAL_COUNT * heldIntervalMillis
             || CLEAR_ADVANTAGE * errorMetres <= heldErrorMetres
             || (errorMetres < CLEAR_ADVANTAGE * heldErrorMetres
                 && candidate.intervalMillis != 0
                 && CLEAR_ADVANTAGE * candidate.intervalMillis <= heldIntervalMillis);
+    // A source that reports once can show no course, so its position must not wait for one.
+    boolean isSpotReport =
+        candidate.intervalMillis == 0
+            && ageMillis > MAX_SCAN_MILLIS
+            && !Kinematics.isBehindCourse(precision, held.observation(), report.observation());
     return isPreferred
-        && !canBeBehind(
-            held,
-            report,
-            candidate.previousWaypoint != null || reporting == null ? candidate : reporting);
+        && (isSpotReport
+            || !canBeBehind(
+                held,
+                report,
+                candidate.previousWaypoint != null || reporting == null ? candidate : reporting));
   }
 
   /** Returns whether the reporting source has missed two reports at the time of {@code report}. */

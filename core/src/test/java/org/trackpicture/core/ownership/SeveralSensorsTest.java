@@ -128,6 +128,16 @@ class SeveralSensorsTest {
     assertThat(track.getAttributes().source()).isEqualTo("lagging");
   }
 
+  @Test
+  void singleReportWithoutACourseMovesATrackWhoseSourceIsSilent() {
+    SequencedTrack track = new SequencedTrack();
+    reportWithoutCourse(track, "radar", 0, 0);
+
+    reportWithoutCourse(track, "observer", 20, 100);
+
+    assertThat(track.getAttributes().source()).isEqualTo("observer");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void randomSensorsRarelyStepBackwardsAndAreNoWorseThanOneAlone(boolean statesVelocity) {
