@@ -86,9 +86,12 @@ final class MergeSequencer {
         report == null
             ? Verdict.KEEPS
             : positionRules.judgePosition(held, report, 0, () -> Domain.UNKNOWN);
+    // The verdict's position would be rounded for a second time.
+    Position position = verdict.outcome() == Outcome.MOVES ? step.facts().position() : null;
     TrackFacts added =
         step.getAllFacts()
-            .withPosition(verdict.outcome() == Outcome.MOVES ? verdict.position() : null);
+            .withPosition(
+                position == null ? null : position.withMinTime(held.observation().time()));
     TrackFacts facts = FactLimits.limitFacts(heldFacts.joinFacts(added), settings);
     TrackState contents =
         TrackVersions.createContents(
