@@ -19,6 +19,23 @@ learning and no bits. The other sources' claims still count.
 `SeveralSensorsTest` has seeded sets of biased sensors: 14 of 43,695 steps go backwards by more than four standard deviations of the noise (0.03%). The mean distance of the shown position from
 the present true one is 266 m, against 335 m with one of the sensors alone.
 
+## Estimating each source's bias instead
+
+Subtracting each sensor's *true* bias is the best that any estimate can do. This is one `Sequencer` with 2,000 objects of the `multi-sensor` load,
+each under one id, for seeds 1 to 3:
+
+| | Backward steps | Mean error | Versions per report |
+| --- | --- | --- | --- |
+| The latest report of any source | 5.2 to 7.6% | 314 to 350 m | 0.80 to 0.83 |
+| The same, without bias | 0.80 to 0.85% | 178 to 232 m | 0.80 to 0.82 |
+| Reporting source (chosen) | 0.062% | 367 to 431 m | 0.36 to 0.42 |
+| Both | 0.023 to 0.032% | 234 to 322 m | 0.36 to 0.42 |
+
+Removing the bias alone misses the target of 0.1% eightfold, because a step from a coarse sensor's position to a fine one's is still often backwards. It
+also doubles the versions that radios carry. With a reporting source it would cut the error by a quarter to a third. It is not built: a real estimate
+finds only the sensors' differences, and a shown position would be one that no sensor reported. [Merging by motion](merging-by-motion.md) does
+estimate those differences, but only to pair tracks.
+
 ## Cost
 
 The position is one more result that depends on the order of arrival. With two sources, half of the reports make no version but a

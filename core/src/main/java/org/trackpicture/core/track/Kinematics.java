@@ -105,7 +105,7 @@ public final class Kinematics {
         precision.toDegrees(to.longitude()));
   }
 
-  static boolean isMoving(Observation observation, Precision precision) {
+  public static boolean isMoving(Observation observation, Precision precision) {
     return precision.toMetresPerSecond(observation.speed())
         > UndatedObservations.MAX_STATIONARY_METRES_PER_SECOND;
   }

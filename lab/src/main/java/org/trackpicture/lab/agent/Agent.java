@@ -32,7 +32,9 @@ import org.trackpicture.lab.history.HistoryHeader;
 import org.trackpicture.lab.history.HistoryWriter;
 import org.trackpicture.lab.history.Limits;
 import org.trackpicture.lab.history.ViolationKind;
+import org.trackpicture.lab.load.LoadMix;
 import org.trackpicture.lab.load.LoadReport;
+import org.trackpicture.lab.load.SensorField;
 
 /**
  * Plays the sensors and consoles of some or all posts through the public API, and records a
@@ -73,6 +75,17 @@ public final class Agent implements Closeable {
   public Agent(AgentSettings settings) throws IOException {
     this.settings = settings;
     List<ConsolePlanner.Plan> plans = planConsoles(settings);
+    List<String> sensorTokens =
+        Objects.requireNonNullElse(settings.cluster().sensorTokens(), List.of());
+    if (settings.workload().scenario().load().mix() == LoadMix.MULTI_SENSOR
+        && sensorTokens.size() < SensorField.SENSOR_COUNT) {
+      throw new LabException(
+          "cluster.json has "
+              + sensorTokens.size()
+              + " sensor_tokens, but a multi-sensor load needs those of "
+              + SensorField.SENSOR_COUNT
+              + " different credentials");
+    }
     ClusterProbe probe = new ClusterProbe(settings.cluster());
     List<String> shardHomes = fetchShardHomes(probe, settings.cluster());
     SslContext tlsContext = ClusterProbe.createTlsBuilder(settings.cluster()).build();
@@ -81,7 +94,10 @@ public final class Agent implements Closeable {
             .map(
                 post ->
                     new PostConnector(
-                        URI.create(post.url()), settings.cluster().token(), tlsContext))
+                        URI.create(post.url()),
+                        settings.cluster().token(),
+                        sensorTokens,
+                        tlsContext))
             .toList();
     submitters =
         connectors.stream()

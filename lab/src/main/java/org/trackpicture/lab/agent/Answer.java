@@ -7,6 +7,8 @@ import org.trackpicture.lab.history.Outcome;
  * What a sensor learned from one submission. Numbers that the result lacks are 0.
  *
  * @param reason the public name of a refusal's reason, or an empty string
+ * @param primaryId the track whose version the result names if the submitted id is an alias, or an
+ *     empty string
  */
 public record Answer(
     Outcome outcome,
@@ -15,14 +17,15 @@ public record Answer(
     long version,
     int epoch,
     int ownerIndex,
-    int savedMillis) {
+    int savedMillis,
+    String primaryId) {
   static final String IMPLAUSIBLE_REASON = "implausible";
 
   private static final Set<String> CONTENT_REASONS =
       Set.of("invalid", "too_old", "future_timestamp", IMPLAUSIBLE_REASON);
 
   public static Answer createFailure(Outcome outcome) {
-    return new Answer(outcome, "", false, 0, 0, 0, 0);
+    return new Answer(outcome, "", false, 0, 0, 0, 0, "");
   }
 
   public static Answer createRefusal(String reason) {
@@ -33,6 +36,7 @@ public record Answer(
         0,
         0,
         0,
-        0);
+        0,
+        "");
   }
 }

@@ -14,9 +14,11 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.ssl.SslContext;
 import java.net.URI;
+import java.util.List;
+import org.trackpicture.lab.load.LoadReport;
 
 /** Opens HTTP connections to one post. */
-record PostConnector(URI url, String token, SslContext tlsContext) {
+record PostConnector(URI url, String token, List<String> sensorTokens, SslContext tlsContext) {
   static final int MAX_MESSAGE_BYTES = 64 << 20;
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
@@ -45,9 +47,14 @@ record PostConnector(URI url, String token, SslContext tlsContext) {
             });
   }
 
-  HttpHeaders createHeaders() {
+  HttpHeaders createHeaders(int sensorIndex) {
     return new DefaultHttpHeaders()
-        .set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token)
+        .set(
+            HttpHeaderNames.AUTHORIZATION,
+            "Bearer "
+                + (sensorIndex == LoadReport.DEFAULT_SENSOR
+                    ? token
+                    : sensorTokens.get(sensorIndex)))
         .set(HttpHeaderNames.HOST, url.getAuthority());
   }
 

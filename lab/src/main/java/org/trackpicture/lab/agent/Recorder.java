@@ -27,6 +27,7 @@ public final class Recorder {
   private final List<KnownTrack> tracks = new ArrayList<>();
   private final Map<String, Integer> postIndexByName = new HashMap<>();
   private final Map<String, KnownTrack> tracksById = new ConcurrentHashMap<>();
+  private final Map<String, String> primaryIdsByAlias = new ConcurrentHashMap<>();
   private final long[] resultCounts = new long[Outcome.values().length];
 
   public Recorder(HistoryHeader.Run run, HistoryWriter writer) {
@@ -47,6 +48,17 @@ public final class Recorder {
         resultCounts[submission.getReportOutcome().ordinal()]++;
       }
     }
+  }
+
+  /** Returns the track that a result names, and records a change of the alias's primary. */
+  String resolveMerge(String trackId, String primaryId, int nowMillis) {
+    if (primaryId.isEmpty()) {
+      return trackId;
+    }
+    if (!primaryId.equals(primaryIdsByAlias.put(trackId, primaryId))) {
+      writer.addEvent(new Event.MergeSeen(nowMillis, trackId, primaryId));
+    }
+    return primaryId;
   }
 
   /** Records the result counts since the last call, and writes the history. */

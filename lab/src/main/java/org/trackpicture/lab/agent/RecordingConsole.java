@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.HistoryHeader;
+import org.trackpicture.lab.load.LoadReport;
 import org.trackpicture.lab.scenario.ConsoleGroup;
 
 /**
@@ -166,7 +167,7 @@ final class RecordingConsole {
                     + "/v1/stream"
                     + (query.isEmpty() ? "" : "?" + query))
             .subprotocol("trackpicture.v1")
-            .customHeaders(connector.createHeaders())
+            .customHeaders(connector.createHeaders(LoadReport.DEFAULT_SENSOR))
             .maxFramePayloadLength(PostConnector.MAX_MESSAGE_BYTES)
             .sendCloseFrame(null)
             .build();

@@ -31,6 +31,7 @@ final class ReportBatch {
     @Nullable String trackId;
     String status = "";
     String reason = "";
+    String primaryId = "";
     boolean omitsPosition;
     long version;
     int epoch;
@@ -40,9 +41,17 @@ final class ReportBatch {
     Answer toAnswer() throws IOException {
       return switch (status) {
         case "saved" ->
-            new Answer(Outcome.SAVED, "", omitsPosition, version, epoch, ownerIndex, savedMillis);
+            new Answer(
+                Outcome.SAVED,
+                "",
+                omitsPosition,
+                version,
+                epoch,
+                ownerIndex,
+                savedMillis,
+                primaryId);
         case "superseded" ->
-            new Answer(Outcome.SUPERSEDED, "", false, version, epoch, ownerIndex, 0);
+            new Answer(Outcome.SUPERSEDED, "", false, version, epoch, ownerIndex, 0, primaryId);
         case "refused" -> Answer.createRefusal(reason);
         case "unknown" -> Answer.createFailure(Outcome.UNKNOWN);
         default -> throw new IOException("its status is '" + status + "'");
@@ -59,6 +68,10 @@ final class ReportBatch {
     this.batch = batch;
     this.recorder = recorder;
     this.clock = clock;
+  }
+
+  int getSensorIndex() {
+    return batch.getSensorIndex();
   }
 
   void addAll(ReportBatch other) {
@@ -138,6 +151,9 @@ final class ReportBatch {
     if (!report.label().isEmpty()) {
       json.writeStringField("label", report.label());
     }
+    if (!report.icaoAddress().isEmpty()) {
+      json.writeStringField("icao_address", report.icaoAddress());
+    }
     json.writeEndObject();
   }
 
@@ -160,6 +176,7 @@ final class ReportBatch {
         case "status" -> result.status = json.getText();
         case "reason" -> result.reason = json.getText();
         case "position_applied" -> result.omitsPosition = !json.getBooleanValue();
+        case "merged_into" -> result.primaryId = json.getText();
         case "version" -> result.version = json.getLongValue();
         case "epoch" -> result.epoch = json.getIntValue();
         case "owner" -> result.ownerIndex = recorder.getPostIndex(json.getText());

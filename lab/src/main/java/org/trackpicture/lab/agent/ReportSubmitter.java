@@ -16,12 +16,16 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.history.Outcome;
+import org.trackpicture.lab.load.LoadReport;
 
 /**
  * Sends batches to one post. A request occupies its connection until its last result, so a pool of
@@ -48,8 +52,11 @@ final class ReportSubmitter {
 
   private final CompletableFuture<Boolean> firstFill = new CompletableFuture<>();
 
-  /** Collects the reports for which there is no idle connection. The response timeout bounds it. */
-  private @Nullable ReportBatch waitingBatch;
+  /**
+   * Collects, by sensor, the reports for which there is no idle connection. The response timeout
+   * bounds it.
+   */
+  private final Map<Integer, ReportBatch> waitingBatches = new LinkedHashMap<>();
 
   private int connectionCount;
   private int checksSinceResponse;
@@ -83,9 +90,8 @@ final class ReportSubmitter {
 
     eventLoop.execute(
         () -> {
-          if (waitingBatch == null) {
-            waitingBatch = batch;
-          } else {
+          ReportBatch waitingBatch = waitingBatches.putIfAbsent(batch.getSensorIndex(), batch);
+          if (waitingBatch != null) {
             waitingBatch.addAll(batch);
           }
           sendWaitingBatch();
@@ -94,9 +100,9 @@ final class ReportSubmitter {
   }
 
   private void sendWaitingBatch() {
-    ReportBatch batch = waitingBatch;
-    if (batch != null && !idleConnections.isEmpty()) {
-      waitingBatch = null;
+    if (!waitingBatches.isEmpty() && !idleConnections.isEmpty()) {
+      ReportBatch batch = waitingBatches.values().iterator().next();
+      waitingBatches.remove(batch.getSensorIndex());
       idleConnections.remove().sendBatch(batch);
     }
   }
@@ -109,7 +115,7 @@ final class ReportSubmitter {
   }
 
   private void growPool() {
-    if (openingCount >= (waitingBatch == null ? 1 : MAX_OPENING_CONNECTION_COUNT)) {
+    if (openingCount >= (waitingBatches.isEmpty() ? 1 : MAX_OPENING_CONNECTION_COUNT)) {
       return;
     }
     if (connectionCount < WARM_CONNECTION_COUNT
@@ -132,13 +138,11 @@ final class ReportSubmitter {
   }
 
   private void onOpeningFailed() {
-    ReportBatch batch = waitingBatch;
+    List<ReportBatch> batches = List.copyOf(waitingBatches.values());
     openingCount--;
-    waitingBatch = null;
+    waitingBatches.clear();
     firstFill.complete(false);
-    if (batch != null) {
-      batch.returnUnsent();
-    }
+    batches.forEach(ReportBatch::returnUnsent);
   }
 
   private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
@@ -163,21 +167,23 @@ final class ReportSubmitter {
               "/v1/reports",
               Unpooled.wrappedBuffer(nextBatch.startRequest()));
       request.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson");
-      sendRequest(request);
+      sendRequest(request, nextBatch.getSensorIndex());
     }
 
     void sendProbe() {
-      sendRequest(new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/healthz"));
+      sendRequest(
+          new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/healthz"),
+          LoadReport.DEFAULT_SENSOR);
     }
 
-    private void sendRequest(FullHttpRequest request) {
+    private void sendRequest(FullHttpRequest request, int sensorIndex) {
       Channel output = Objects.requireNonNull(channel);
       timeout =
           eventLoop.schedule(
               () -> output.close(), Sensors.RESPONSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
       request
           .headers()
-          .add(connector.createHeaders())
+          .add(connector.createHeaders(sensorIndex))
           .setInt(HttpHeaderNames.CONTENT_LENGTH, request.content().readableBytes());
       output.writeAndFlush(request, output.voidPromise());
     }

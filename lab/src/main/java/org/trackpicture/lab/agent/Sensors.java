@@ -47,6 +47,11 @@ public final class Sensors {
       this.attempts = new ArrayList<>(attempts);
     }
 
+    /** Every report of a batch has the same sensor, whose credential submits it. */
+    int getSensorIndex() {
+      return attempts.get(0).report().sensorIndex();
+    }
+
     public List<LoadReport> getReports() {
       return attempts.stream().map(Attempt::report).toList();
     }
@@ -98,6 +103,7 @@ public final class Sensors {
       Submission submission =
           new Submission(
               postIndex,
+              report.sensorIndex(),
               (int) report.submitMillis(),
               sentMillis,
               nowMillis,
@@ -116,7 +122,8 @@ public final class Sensors {
               answer.epoch(),
               answer.ownerIndex(),
               answer.savedMillis());
-      recorder.addSubmission(report.trackId(), submission);
+      recorder.addSubmission(
+          recorder.resolveMerge(report.trackId(), answer.primaryId(), nowMillis), submission);
       if (answer.reason().equals(Answer.IMPLAUSIBLE_REASON) && recorder.run.traceFile() == null) {
         recorder.writer.addViolation(
             nowMillis,
@@ -164,7 +171,10 @@ public final class Sensors {
         .forEach(
             (postIndex, group) -> {
               if (postIndex >= 0) {
-                transport.sendBatch(new Batch(postIndex, group));
+                group.stream()
+                    .collect(Collectors.groupingBy(attempt -> attempt.report().sensorIndex()))
+                    .values()
+                    .forEach(ofSensor -> transport.sendBatch(new Batch(postIndex, ofSensor)));
               } else {
                 new Batch(group.get(0).report().postIndex(), group)
                     .recordFailure(clock.getAsInt(), Outcome.REFUSED);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.lab.cluster.LabException;
 import org.trackpicture.lab.history.HistoryHeader;
+import org.trackpicture.lab.load.LoadMix;
 import org.trackpicture.lab.load.LoadReport;
 import org.trackpicture.lab.load.ReportGenerator;
 import org.trackpicture.lab.scenario.Scenario;
@@ -56,7 +57,7 @@ public record Workload(Scenario scenario, @Nullable Path traceFile, double repor
 
   /** Returns whether the sensors send a report that is in doubt again. */
   public boolean retriesReports() {
-    return scenario.load().mix().isField();
+    return scenario.load().mix() != LoadMix.BRIGADE;
   }
 
   public List<ConsolePlanner.Plan> planConsoles() throws IOException {
@@ -65,7 +66,9 @@ public record Workload(Scenario scenario, @Nullable Path traceFile, double repor
     }
   }
 
+  /** Ignores {@code sampling} for a multi-sensor load, whose checks need every id of an object. */
   public HistoryHeader.Run describeRun(long startMillis, int sampling, List<String> shardHomes) {
+    boolean hasObjects = traceFile == null && scenario.load().mix() == LoadMix.MULTI_SENSOR;
     return new HistoryHeader.Run(
         scenario.name(),
         scenario.getSeed(),
@@ -74,10 +77,11 @@ public record Workload(Scenario scenario, @Nullable Path traceFile, double repor
         startMillis,
         (int) scenario.warmupMillis(),
         (int) scenario.durationMillis(),
-        sampling,
+        hasObjects ? 1 : sampling,
         scenario.lab(),
         shardHomes,
-        scenario.targets());
+        scenario.targets(),
+        hasObjects ? scenario.load().trackCount() : 0);
   }
 
   /**
@@ -87,7 +91,7 @@ public record Workload(Scenario scenario, @Nullable Path traceFile, double repor
   public Stream<LoadReport> openReports(IntPredicate postFilter) throws IOException {
     if (traceFile == null) {
       // A brigade load's tracks appear during the first half of the warm-up.
-      long rampMillis = scenario.load().mix().isField() ? 0 : scenario.warmupMillis() / 2;
+      long rampMillis = scenario.load().mix() == LoadMix.BRIGADE ? scenario.warmupMillis() / 2 : 0;
       return toStream(new ReportGenerator(scenario.load(), postFilter))
           .filter(
               report ->

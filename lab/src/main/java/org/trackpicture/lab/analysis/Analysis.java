@@ -12,6 +12,7 @@ import org.trackpicture.lab.history.History;
 import org.trackpicture.lab.history.HistoryHeader;
 import org.trackpicture.lab.history.TrackHistory;
 import org.trackpicture.lab.history.ViolationKind;
+import org.trackpicture.lab.scenario.Figure;
 
 /**
  * The verdict on a history, and its measurements. It uses only what clients sent and received, the
@@ -36,6 +37,7 @@ public record Analysis(
     int stallSinceLossMillis,
     BearerFailovers failovers,
     List<RoleMove> roleMoves,
+    Map<Figure, Double> sensorFigures,
     double interruptedShare,
     double bystanderLinkRatio) {
   private static final int BYSTANDER_INTERVAL_MILLIS = 15_000;
@@ -91,6 +93,7 @@ public record Analysis(
                 .toArray()),
         BearerFailovers.measureFailovers(context, shards, consoles),
         RoleMove.findMoves(context),
+        SensorFigures.measureFigures(context, updatesByTrack),
         takeoverAnalyzer.measureInterruptedShare(),
         measureBystanders(context, takeoverAnalyzer, usageByPost));
   }

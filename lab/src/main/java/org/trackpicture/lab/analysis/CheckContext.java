@@ -13,6 +13,7 @@ record CheckContext(
     History history,
     FaultTimeline faults,
     PostHealth health,
+    Merges merges,
     Violations violations,
     int clockErrorMillis) {
   static CheckContext create(History history, int clockErrorMillis) {
@@ -22,6 +23,7 @@ record CheckContext(
         history,
         faults,
         new PostHealth(history.run().lab(), faults),
+        new Merges(history),
         new Violations(),
         clockErrorMillis);
   }

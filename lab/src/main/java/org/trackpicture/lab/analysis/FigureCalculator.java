@@ -156,6 +156,15 @@ public final class FigureCalculator {
               getConsoles(true)
                   .filter(result -> result.console().priority())
                   .flatMapToDouble(result -> RelayComparison.measureDelays(analysis, result)));
+      case BACKWARD_STEP_COUNT,
+          BACKWARD_STEP_FRACTION,
+          POSITION_ERROR_M,
+          SINGLE_SENSOR_ERROR_M,
+          POSITION_ERROR_RATIO,
+          SYMBOLS_PER_OBJECT,
+          ADDRESS_DUPLICATE_COUNT,
+          MIXED_SYMBOL_FRACTION ->
+          analysis.sensorFigures().getOrDefault(figure, Double.NaN);
       case POST_CPU_CORES_MAX -> findUsage(PostUsage::getCpuCores);
       case POST_RSS_MIB_MAX -> findUsage(PostUsage::getMaxResidentMib);
       case FAULT_COUNT -> analysis.history().getEvents(Event.FaultApplied.class).size();

@@ -2,6 +2,7 @@ package org.trackpicture.lab.analysis;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.lab.history.ShownUpdate;
 import org.trackpicture.lab.history.Submission;
 
@@ -37,6 +38,11 @@ record SavedUpdate(
     return shown != null
         ? shown.observedMillis()
         : Objects.requireNonNull(submission).observedMillis();
+  }
+
+  /** Requires {@link #hasKnownPosition}. */
+  Observation getObservation() {
+    return shown != null ? shown.observation() : Objects.requireNonNull(submission).observation();
   }
 
   int getEpoch() {

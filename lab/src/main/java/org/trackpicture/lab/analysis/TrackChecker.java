@@ -9,7 +9,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.lab.history.IdentityCodes;
 import org.trackpicture.lab.history.Limits;
@@ -31,10 +33,14 @@ final class TrackChecker {
   private static final double COARSE_ACCURACY_RATIO = 5;
   private static final double GOOD_ACCURACY_METRES = 10;
 
+  /** A merge begins, is listed by its primary, and is completed. */
+  private static final int MERGE_VERSION_COUNT = 3;
+
   private final CheckContext context;
   private final TrackHistory track;
   private final RoundingRule rounding;
   private final NavigableMap<Long, SavedUpdate> updatesByVersion = new TreeMap<>();
+  private int unchangedVersionCount;
 
   private TrackChecker(CheckContext context, TrackHistory track) {
     this.context = context;
@@ -98,8 +104,8 @@ final class TrackChecker {
 
   /**
    * A report that was saved without its position must show each value of its identity, unless a
-   * later report that was sequenced first states the shown value. All of a run's reports have one
-   * source.
+   * later report that was sequenced first states the shown value. All sources state the same
+   * identity.
    */
   private boolean showsResult(ShownUpdate shown, Submission result) {
     if (!result.omitsPosition()) {
@@ -144,12 +150,20 @@ final class TrackChecker {
       addViolation(update.savedMillis(), ViolationKind.OBSERVATION_WENT_BACK, detail);
     } else if (update.getObservedMillis() == previous.getObservedMillis()
         && sameGeneration
-        && !changesAttributes(previous, update)) {
+        && !changesAttributes(previous, update)
+        && !canBeMerge(update)) {
       addViolation(update.savedMillis(), ViolationKind.DUPLICATE_UPDATE, detail);
     }
     if (update.getEpoch() < previous.getEpoch()) {
       addViolation(update.savedMillis(), ViolationKind.STALE_EPOCH_ACCEPTED, detail);
     }
+  }
+
+  /** The steps of a merge change nothing that the recorded stream shows. */
+  private boolean canBeMerge(SavedUpdate update) {
+    return update.submission() == null
+        && ++unchangedVersionCount
+            <= MERGE_VERSION_COUNT * context.merges().listPossibleAliases(track.id()).count();
   }
 
   private static boolean changesAttributes(SavedUpdate previous, SavedUpdate update) {
@@ -176,7 +190,9 @@ final class TrackChecker {
       return;
     }
     Map<Integer, List<Submission>> submissionsByTime =
-        track.submissions().stream().collect(Collectors.groupingBy(Submission::observedMillis));
+        Stream.concat(Stream.of(track), context.merges().listPossibleAliases(track.id()))
+            .flatMap(origin -> origin.submissions().stream())
+            .collect(Collectors.groupingBy(Submission::observedMillis));
     for (ShownUpdate shown : unexplained) {
       List<Submission> candidates =
           submissionsByTime.getOrDefault(shown.observedMillis(), List.of()).stream()
@@ -234,7 +250,7 @@ final class TrackChecker {
 
   /**
    * The named version, or if it is not known a later one, must hold the same or a later
-   * observation, or a much more accurate one.
+   * observation, a much more accurate one, or a recent one of another source.
    */
   private void checkSuperseded(Submission result) {
     Map.Entry<Long, SavedUpdate> named = updatesByVersion.ceilingEntry(result.version());
@@ -242,7 +258,8 @@ final class TrackChecker {
         ? context.history().isComplete() && !context.faults().endsPartitioned()
         : named.getValue().hasKnownPosition()
             && named.getValue().getObservedMillis() < result.observedMillis()
-            && !isMuchCoarser(result, named.getValue().getPositionReport())) {
+            && !isMuchCoarser(result, named.getValue().getPositionReport())
+            && !yieldsToReportingSource(result, named.getValue())) {
       addViolation(
           result.resultMillis(),
           ViolationKind.WRONG_SUPERSEDED_RESULT,
@@ -253,6 +270,15 @@ final class TrackChecker {
                       ? "no client saw that version or a later one"
                       : describeUpdate(named.getValue())));
     }
+  }
+
+  /** Another source keeps a track for up to half of its stale time. */
+  private boolean yieldsToReportingSource(Submission report, SavedUpdate held) {
+    Submission heldReport = held.getPositionReport();
+    Domain domain = IdentityCodes.decodeDomain(report.identityCode());
+    return context.getRun().objectCount() > 0
+        && (heldReport == null || heldReport.sensorIndex() != report.sensorIndex())
+        && report.observedMillis() - held.getObservedMillis() < domain.getStaleAfterMillis() / 2;
   }
 
   private static boolean isMuchCoarser(Submission report, @Nullable Submission held) {

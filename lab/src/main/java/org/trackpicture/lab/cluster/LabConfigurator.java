@@ -3,9 +3,11 @@ package org.trackpicture.lab.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.lab.load.SensorField;
 import org.trackpicture.server.config.Authority;
 import org.trackpicture.server.config.ClusterInitializer;
 import org.trackpicture.server.config.ClusterSpec;
@@ -74,6 +76,7 @@ final class LabConfigurator {
             spec.expiryMillis(),
             ClusterSpec.DEFAULT_MAX_TRACKS_PER_SHARD,
             spec.standbyCount(),
+            spec.autoMerge(),
             spec.tls(),
             postSpecs);
     if (otherBuild == null) {
@@ -88,7 +91,21 @@ final class LabConfigurator {
         configDirectory.resolve(Authority.CA_FILE_NAME).toString(),
         Authority.getClientFile(configDirectory, Authority.ADMINISTRATOR, "pem").toString(),
         Authority.getClientFile(configDirectory, Authority.ADMINISTRATOR, "key").toString(),
-        posts);
+        posts,
+        otherBuild == null ? issueSensorTokens(configDirectory) : null);
+  }
+
+  private static List<String> issueSensorTokens(Path configDirectory) throws IOException {
+    try {
+      Authority authority = Authority.loadDirectory(configDirectory);
+      List<String> tokens = new ArrayList<>();
+      for (int index = 0; index < SensorField.SENSOR_COUNT; index++) {
+        tokens.add(authority.issueToken(SensorField.getSensorName(index), "sensor"));
+      }
+      return tokens;
+    } catch (GeneralSecurityException exception) {
+      throw new IOException("cannot issue the sensors' tokens in " + configDirectory, exception);
+    }
   }
 
   private String allocateLoopbackAddress() throws IOException {

@@ -18,6 +18,7 @@ public record LabSpec(
     Precision precision,
     long expiryMillis,
     int standbyCount,
+    boolean autoMerge,
     boolean adjustableClocks) {
   public static final int MIN_POST_COUNT = 2;
   public static final int MAX_POST_COUNT = 250;
@@ -48,6 +49,7 @@ public record LabSpec(
         Precision.STANDARD,
         ClusterSpec.DEFAULT_EXPIRY_MILLIS,
         ClusterSettings.DEFAULT_STANDBY_COUNT,
+        false,
         false);
   }
 

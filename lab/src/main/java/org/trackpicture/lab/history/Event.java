@@ -38,6 +38,9 @@ public sealed interface Event {
     public static final String RELAY = "relay";
   }
 
+  /** The result of a report of {@code aliasId} named another primary than the previous one. */
+  record MergeSeen(int atMillis, String aliasId, String primaryId) implements Event {}
+
   /** A post's status showed that it has left its first bearer. */
   record BackupBearerUsed(int atMillis, int postIndex) implements Event {}
 

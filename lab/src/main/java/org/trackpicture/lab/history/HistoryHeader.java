@@ -22,7 +22,7 @@ public record HistoryHeader(
     int recordingStartMillis,
     int processorCount,
     List<ConsoleInfo> consoles) {
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   /**
    * One run of a scenario.
@@ -30,6 +30,7 @@ public record HistoryHeader(
    * @param traceFile name of the replayed trace, or null for synthetic load
    * @param sampling the history holds one in this many tracks
    * @param shardHomes each shard's home post, or an empty string for a pool shard
+   * @param objectCount the objects of a multi-sensor load, or 0 for another load
    */
   public record Run(
       String scenario,
@@ -42,7 +43,8 @@ public record HistoryHeader(
       int sampling,
       LabSpec lab,
       List<String> shardHomes,
-      Map<String, Double> targets) {
+      Map<String, Double> targets,
+      int objectCount) {
     public int getLoadEndMillis() {
       return warmupMillis + durationMillis;
     }

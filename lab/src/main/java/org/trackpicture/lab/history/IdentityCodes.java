@@ -2,6 +2,7 @@ package org.trackpicture.lab.history;
 
 import java.util.stream.IntStream;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Domain;
 
 /**
  * Packs a domain, an affiliation and the hash of a label into one integer. A field is 0 if its
@@ -24,6 +25,10 @@ public final class IdentityCodes {
       streamOrdinal = Affiliation.FRIEND.ordinal();
     }
     return label.hashCode() << LABEL_SHIFT | streamOrdinal << AFFILIATION_SHIFT | domainOrdinal;
+  }
+
+  public static Domain decodeDomain(int code) {
+    return Domain.values()[code & DOMAIN_MASK];
   }
 
   /** Returns the mask of each field that {@code statedCode} knows and {@code shownCode} lacks. */

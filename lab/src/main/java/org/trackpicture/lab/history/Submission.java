@@ -11,6 +11,7 @@ import org.trackpicture.core.wire.ByteWriter;
  * them.
  *
  * @param postIndex the post that it was sent to
+ * @param sensorIndex distinguishes the sources of a multi-sensor load
  * @param scheduledMillis the same for all attempts of a report
  * @param isRetry whether an earlier attempt had no certain result
  * @param isRetried whether another attempt follows
@@ -21,6 +22,7 @@ import org.trackpicture.core.wire.ByteWriter;
  */
 public record Submission(
     int postIndex,
+    int sensorIndex,
     int scheduledMillis,
     int sentMillis,
     int resultMillis,
@@ -56,6 +58,7 @@ public record Submission(
   void writeTo(ByteWriter writer) {
     writer
         .writeUnsigned(postIndex)
+        .writeSigned(sensorIndex)
         .writeSigned(scheduledMillis)
         .writeSigned(sentMillis - scheduledMillis)
         .writeSigned(resultMillis - sentMillis);
@@ -84,10 +87,12 @@ public record Submission(
   /** {@code accuracies} holds one instance of each value, which saves memory. */
   static Submission readFrom(ByteReader reader, Map<Accuracy, Accuracy> accuracies) {
     int postIndex = reader.readUnsignedInt();
+    int sensorIndex = (int) reader.readSigned();
     int scheduledMillis = (int) reader.readSigned();
     int sentMillis = scheduledMillis + (int) reader.readSigned();
     return new Submission(
         postIndex,
+        sensorIndex,
         scheduledMillis,
         sentMillis,
         sentMillis + (int) reader.readSigned(),

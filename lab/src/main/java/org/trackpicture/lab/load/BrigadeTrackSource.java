@@ -113,7 +113,7 @@ final class BrigadeTrackSource extends TrackSource {
   private LoadReport observeTrack(long nowMillis, int postIndex) {
     Measurement measurement =
         Measurement.drawMeasurement(
-            motion,
+            motion.getState(),
             plan.profile().sensor().getNoise(motion.speed == 0, settings.radarNoiseMetres()),
             random);
     boolean velocityKnown = nowMillis >= velocityKnownMillis;

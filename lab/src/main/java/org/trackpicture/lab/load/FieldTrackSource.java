@@ -98,7 +98,7 @@ final class FieldTrackSource extends TrackSource {
 
   private LoadReport observeTrack(Feed feed) {
     Noise noise = feed.sensor().noise();
-    Measurement measurement = Measurement.drawMeasurement(motion, noise, random);
+    Measurement measurement = Measurement.drawMeasurement(motion.getState(), noise, random);
     return new LoadReport(
         feed.sensor().getDeliveryMillis(getObservationMillis()),
         feed.postIndex(),

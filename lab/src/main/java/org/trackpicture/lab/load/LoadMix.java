@@ -12,9 +12,12 @@ public enum LoadMix {
   FIELD,
 
   /** The reports of {@link #FIELD}, without their accuracy. */
-  FIELD_NO_ACCURACY;
+  FIELD_NO_ACCURACY,
+
+  /** Each object is seen by several biased sensors, each with its own credential. They retry. */
+  MULTI_SENSOR;
 
   public boolean isField() {
-    return this != BRIGADE;
+    return this == FIELD || this == FIELD_NO_ACCURACY;
   }
 }

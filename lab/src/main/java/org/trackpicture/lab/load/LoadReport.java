@@ -4,6 +4,7 @@ import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
@@ -12,6 +13,9 @@ import org.trackpicture.core.track.Request;
 /**
  * One scheduled sensor report, before rounding. Times are offsets from the start of the run, {@code
  * postIndex} is an index into {@link LoadSettings#posts}, and NaN is an unknown value.
+ *
+ * @param sensorIndex the sensor of a multi-sensor load, or {@link #DEFAULT_SENSOR}
+ * @param icaoAddress empty if the report states none
  */
 public record LoadReport(
     long submitMillis,
@@ -26,15 +30,52 @@ public record LoadReport(
     double speedMetresPerSecond,
     double courseDegrees,
     String label,
-    Accuracy accuracy) {
+    Accuracy accuracy,
+    int sensorIndex,
+    String icaoAddress) {
+  /** The one source of all reports of the other loads. */
+  public static final int DEFAULT_SENSOR = -1;
+
+  public LoadReport(
+      long submitMillis,
+      int postIndex,
+      String trackId,
+      long observedMillis,
+      Domain domain,
+      Affiliation affiliation,
+      double latitudeDegrees,
+      double longitudeDegrees,
+      double altitudeMetres,
+      double speedMetresPerSecond,
+      double courseDegrees,
+      String label,
+      Accuracy accuracy) {
+    this(
+        submitMillis,
+        postIndex,
+        trackId,
+        observedMillis,
+        domain,
+        affiliation,
+        latitudeDegrees,
+        longitudeDegrees,
+        altitudeMetres,
+        speedMetresPerSecond,
+        courseDegrees,
+        label,
+        accuracy,
+        DEFAULT_SENSOR,
+        "");
+  }
 
   /** Returns the rounded request for a run that starts at the epoch time {@code startMillis}. */
   public Request.Report toRequest(Precision precision, long startMillis) {
     return new Request.Report(
         trackId,
         toObservation(precision, startMillis),
-        "",
-        new Description(domain, affiliation, label, null),
+        sensorIndex == DEFAULT_SENSOR ? "" : SensorField.getSensorName(sensorIndex),
+        new Description(domain, affiliation, label, null)
+            .withValue(Field.ICAO_ADDRESS, icaoAddress.isEmpty() ? null : icaoAddress),
         new Quality(accuracy, 0, false));
   }
 
@@ -75,7 +116,9 @@ public record LoadReport(
         speedMetresPerSecond,
         courseDegrees,
         label + "X",
-        accuracy);
+        accuracy,
+        sensorIndex,
+        icaoAddress);
   }
 
   private LoadReport copyReport(long newSubmitMillis, int newPostIndex, String newTrackId) {
@@ -92,6 +135,8 @@ public record LoadReport(
         speedMetresPerSecond,
         courseDegrees,
         label,
-        accuracy);
+        accuracy,
+        sensorIndex,
+        icaoAddress);
   }
 }

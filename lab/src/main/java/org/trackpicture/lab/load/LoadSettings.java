@@ -26,7 +26,7 @@ public record LoadSettings(
     double busiestPostShare,
     double renamingShare) {
   public static final double DEFAULT_BUSIEST_POST_SHARE = 0.15;
-  private static final int MAX_TRACK_COUNT = 4_000_000;
+  public static final int MAX_TRACK_COUNT = 4_000_000;
 
   public LoadSettings {
     posts = List.copyOf(posts);

@@ -2,20 +2,21 @@ package org.trackpicture.lab.load;
 
 import java.util.random.RandomGenerator;
 
-/** What a sensor reads from a {@link Motion}, in degrees, metres and m/s. */
+/** What a sensor reads from a {@link TrueState}, in degrees, metres and m/s. */
 record Measurement(
     double latitude, double longitude, double altitude, double speed, double course) {
 
   /** Adds Gaussian errors with the standard deviations of {@code noise}. */
-  static Measurement drawMeasurement(Motion motion, Noise noise, RandomGenerator random) {
+  static Measurement drawMeasurement(TrueState state, Noise noise, RandomGenerator random) {
     double latitude =
-        motion.latitude + random.nextGaussian() * noise.positionMetres() / Motion.METRES_PER_DEGREE;
+        state.latitude()
+            + random.nextGaussian() * noise.positionMetres() / Motion.METRES_PER_DEGREE;
     double longitude =
-        motion.longitude
-            + random.nextGaussian() * noise.positionMetres() / motion.getMetresPerLongitudeDegree();
-    double altitude = motion.altitude + random.nextGaussian() * Noise.ALTITUDE_METRES;
-    double speed = Math.abs(motion.speed + random.nextGaussian() * noise.speedMetresPerSecond());
-    double course = motion.course + random.nextGaussian() * noise.courseDegrees();
+        state.longitude()
+            + random.nextGaussian() * noise.positionMetres() / state.getMetresPerLongitudeDegree();
+    double altitude = state.altitude() + random.nextGaussian() * Noise.ALTITUDE_METRES;
+    double speed = Math.abs(state.speed() + random.nextGaussian() * noise.speedMetresPerSecond());
+    double course = state.course() + random.nextGaussian() * noise.courseDegrees();
     return new Measurement(
         roundToStep(latitude, 1e7),
         roundToStep(longitude, 1e7),

@@ -64,7 +64,11 @@ final class Motion {
     }
   }
 
-  double getMetresPerLongitudeDegree() {
+  TrueState getState() {
+    return new TrueState(latitude, longitude, altitude, speed, course);
+  }
+
+  static double getMetresPerLongitudeDegree(double latitude) {
     return METRES_PER_DEGREE * Math.cos(Math.toRadians(latitude));
   }
 
@@ -79,7 +83,7 @@ final class Motion {
     double distance = (speed + speedChange / 2) * seconds;
     double heading = Math.toRadians(course + turn / 2);
     latitude += distance * Math.cos(heading) / METRES_PER_DEGREE;
-    longitude += distance * Math.sin(heading) / getMetresPerLongitudeDegree();
+    longitude += distance * Math.sin(heading) / getMetresPerLongitudeDegree(latitude);
     altitude += limitMagnitude(targetAltitude - altitude, CLIMB_METRES_PER_SECOND * seconds);
     speed += speedChange;
     course += turn;
@@ -89,7 +93,7 @@ final class Motion {
       double east = (area.west() + area.east()) / 2 - longitude;
       double bearing =
           Math.toDegrees(
-              Math.atan2(east * getMetresPerLongitudeDegree(), north * METRES_PER_DEGREE));
+              Math.atan2(east * getMetresPerLongitudeDegree(latitude), north * METRES_PER_DEGREE));
       remainingTurnDegrees = Math.IEEEremainder(bearing - course, 360);
     }
   }

@@ -3,7 +3,7 @@ package org.trackpicture.lab.load;
 import org.trackpicture.core.track.Accuracy;
 
 /** The standard deviations of a sensor's errors. {@code positionMetres} is per axis. */
-record Noise(double positionMetres, double speedMetresPerSecond, double courseDegrees) {
+public record Noise(double positionMetres, double speedMetresPerSecond, double courseDegrees) {
   static final double ALTITUDE_METRES = 1;
 
   Accuracy toAccuracy(boolean hasAltitude) {

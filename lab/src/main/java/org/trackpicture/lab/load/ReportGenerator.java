@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.Hashes;
@@ -61,6 +62,9 @@ public final class ReportGenerator implements Iterator<LoadReport> {
   }
 
   private static Stream<TrackSource> createSources(LoadSettings settings, IntPredicate postFilter) {
+    if (settings.mix() == LoadMix.MULTI_SENSOR) {
+      return createSightingSources(settings, postFilter);
+    }
     if (settings.mix().isField()) {
       return FieldPlanner.planTracks(settings).stream()
           .filter(
@@ -73,6 +77,26 @@ public final class ReportGenerator implements Iterator<LoadReport> {
         .filter(
             plan -> postFilter.test(plan.postIndex()) || postFilter.test(plan.secondPostIndex()))
         .map(plan -> new BrigadeTrackSource(settings, plan, 0, 0));
+  }
+
+  /** The sensors are spread over the posts without a radio link, if there are any. */
+  private static Stream<TrackSource> createSightingSources(
+      LoadSettings settings, IntPredicate postFilter) {
+    boolean hasOnlyRadios = settings.posts().stream().allMatch(LoadPost::radio);
+    int[] postIndexes =
+        IntStream.range(0, settings.posts().size())
+            .filter(index -> hasOnlyRadios || !settings.posts().get(index).radio())
+            .toArray();
+    return SensorField.planObjects(settings.seed(), settings.trackCount()).stream()
+        .mapMulti(
+            (object, sources) -> {
+              for (SensedObject.Sighting sighting : object.sightings()) {
+                int postIndex = postIndexes[sighting.radar().index() % postIndexes.length];
+                if (postFilter.test(postIndex)) {
+                  sources.accept(new SightingSource(settings.seed(), object, sighting, postIndex));
+                }
+              }
+            });
   }
 
   private void fillDueReports() {

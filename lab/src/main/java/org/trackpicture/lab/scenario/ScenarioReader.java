@@ -20,6 +20,7 @@ import org.trackpicture.lab.cluster.LinkProfile;
 import org.trackpicture.lab.load.LoadMix;
 import org.trackpicture.lab.load.LoadPost;
 import org.trackpicture.lab.load.LoadSettings;
+import org.trackpicture.lab.load.SensorField;
 import org.trackpicture.server.config.ClusterFile;
 import org.trackpicture.server.config.ClusterSpec;
 import org.trackpicture.server.config.TomlTable;
@@ -82,6 +83,7 @@ final class ScenarioReader {
               * root.getInt(
                   "expiry_s", 10, MAX_SECONDS, (int) (ClusterSpec.DEFAULT_EXPIRY_MILLIS / 1000)),
           ClusterFile.readStandbyCount(root),
+          ClusterFile.readAutoMerge(root),
           root.getBoolean("adjustable_clocks", false));
     } catch (LabException exception) {
       throw root.createError("posts", String.valueOf(exception.getMessage()));
@@ -156,13 +158,16 @@ final class ScenarioReader {
       if (table == null) {
         return LoadSettings.create(seed, loadPosts, 2000, 700);
       }
+      LoadMix mix = table.getEnum("mix", LoadMix.BRIGADE);
+      int trackCount = table.getInt("track_count", 1, LoadSettings.MAX_TRACK_COUNT);
       LoadSettings defaults =
           LoadSettings.create(
               seed,
               loadPosts,
-              table.getInt("track_count", 1, Integer.MAX_VALUE),
-              table.getInt("reports_per_second", 1, Integer.MAX_VALUE));
-      LoadMix mix = table.getEnum("mix", LoadMix.BRIGADE);
+              trackCount,
+              mix == LoadMix.MULTI_SENSOR
+                  ? SensorField.computeReportsPerSecond(seed, trackCount)
+                  : table.getInt("reports_per_second", 1, Integer.MAX_VALUE));
       return new LoadSettings(
           seed,
           loadPosts,

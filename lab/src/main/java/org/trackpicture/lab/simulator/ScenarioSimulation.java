@@ -115,6 +115,7 @@ public final class ScenarioSimulation {
     try (HistoryWriter writer = recorder.writer;
         Stream<LoadReport> reports = workload.openReports(postIndex -> true)) {
       startObservers();
+      if (recorder.run.lab().autoMerge()) new SimulatedAutoMerge(cluster).scanPictures();
       scheduleNextFault(
           new FaultSchedule(workload.scenario()),
           new ScenarioFaults(

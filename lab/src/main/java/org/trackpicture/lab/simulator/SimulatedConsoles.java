@@ -1,6 +1,7 @@
 package org.trackpicture.lab.simulator;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -38,6 +39,7 @@ final class SimulatedConsoles implements Invariant {
   private final IntSupplier clock;
   private final List<ConsolePlanner.Plan> plans;
   private final Map<Integer, List<Console>> consolesByPost;
+  private final Map<Integer, SimulatedProcess> unsyncedProcesses = new HashMap<>();
 
   SimulatedConsoles(Recorder recorder, IntSupplier clock, List<ConsolePlanner.Plan> plans) {
     this.recorder = recorder;
@@ -59,6 +61,7 @@ final class SimulatedConsoles implements Invariant {
 
   @Override
   public void onStarted(SimulatedProcess process) {
+    unsyncedProcesses.put(process.machine.postId, process);
     process
         .getPost()
         .setWatchedFilters(
@@ -87,6 +90,8 @@ final class SimulatedConsoles implements Invariant {
         status.state() != PostStatus.State.CONNECTED
             || status.picture().shards().stream().anyMatch(shard -> shard.withheld())
             || status.shards().stream().anyMatch(PostStatus.Shard::stopped);
+    SimulatedProcess startedProcess = warned ? null : unsyncedProcesses.remove(status.postId());
+    if (startedProcess != null) removeOmittedTracks(startedProcess);
     for (Console console : getConsoles(status.postId())) {
       boolean isWatched = console.info().hasFilter() && console.info().priority();
       recorder.writer.addEvent(
@@ -95,6 +100,24 @@ final class SimulatedConsoles implements Invariant {
               console.info().index(),
               isWatched ? status.picture().watchedLagMillis() : status.picture().lagMillis(),
               warned));
+    }
+  }
+
+  /**
+   * A console learns of a drop during its post's outage only because the new stream omits the
+   * track.
+   */
+  private void removeOmittedTracks(SimulatedProcess process) {
+    BitSet knownTracks = new BitSet();
+    process.getPicture().keySet().stream()
+        .mapToInt(recorder::getHistoryIndex)
+        .filter(trackIndex -> trackIndex >= 0)
+        .forEach(knownTracks::set);
+    for (Console console : getConsoles(process.machine.postId)) {
+      console.presentTracks().stream()
+          .filter(trackIndex -> !knownTracks.get(trackIndex))
+          .forEach(trackIndex -> console.log().addRemoval(trackIndex, 0, clock.getAsInt()));
+      console.presentTracks().and(knownTracks);
     }
   }
 

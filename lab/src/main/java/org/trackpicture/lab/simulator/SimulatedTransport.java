@@ -75,7 +75,8 @@ final class SimulatedTransport implements Sensors.Transport {
           saved.version(),
           saved.epoch(),
           saved.ownerId(),
-          (int) (saved.savedAtMillis() - startMillis));
+          (int) (saved.savedAtMillis() - startMillis),
+          result.primaryId());
     if (result instanceof Result.Superseded superseded)
       return new Answer(
           Outcome.SUPERSEDED,
@@ -84,7 +85,8 @@ final class SimulatedTransport implements Sensors.Transport {
           superseded.version(),
           superseded.epoch(),
           superseded.ownerId(),
-          0);
+          0,
+          result.primaryId());
     return result instanceof Result.Refused refused
         ? Answer.createRefusal(refused.reason().name().toLowerCase(Locale.ROOT))
         : Answer.createFailure(Outcome.UNKNOWN);

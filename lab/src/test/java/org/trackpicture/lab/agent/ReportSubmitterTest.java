@@ -119,12 +119,12 @@ class ReportSubmitterTest {
         URI.create("http://127.0.0.1:" + ((InetSocketAddress) server.localAddress()).getPort());
     submitter =
         new ReportSubmitter(
-            new PostConnector(url, "token", SslContextBuilder.forClient().build()),
+            new PostConnector(url, "token", List.of(), SslContextBuilder.forClient().build()),
             eventLoops.next());
     assertThat(submitter.fillPool().join()).isTrue();
     LabSpec lab = Scenario.loadFile(Path.of("../scenarios/smoke.toml")).lab();
     HistoryHeader.Run run =
-        new HistoryHeader.Run("test", 1, 1, null, 0, 0, 1000, 1, lab, List.of(""), Map.of());
+        new HistoryHeader.Run("test", 1, 1, null, 0, 0, 1000, 1, lab, List.of(""), Map.of(), 0);
     recorder =
         new Recorder(
             run,

@@ -31,7 +31,7 @@ class SensorRouterTest {
   void createRouter() throws IOException {
     LabSpec lab = Scenario.loadFile(Path.of("../scenarios/smoke.toml")).lab();
     HistoryHeader.Run run =
-        new HistoryHeader.Run("test", 1, 1, null, 0, 0, 1000, 1, lab, List.of(""), Map.of());
+        new HistoryHeader.Run("test", 1, 1, null, 0, 0, 1000, 1, lab, List.of(""), Map.of(), 0);
     HistoryHeader header = new HistoryHeader(HistoryHeader.FORMAT_VERSION, run, 0, 1, List.of());
     recorder = new Recorder(run, new HistoryWriter(directory, header));
     router = new SensorRouter(recorder, () -> 0);

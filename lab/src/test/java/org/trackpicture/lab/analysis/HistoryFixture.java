@@ -176,7 +176,7 @@ final class HistoryFixture {
     this.directory = directory;
     HistoryHeader.Run run =
         new HistoryHeader.Run(
-            "test", 1, 1, null, START_MILLIS, 0, 150_000, 1, LAB, List.of(""), Map.of());
+            "test", 1, 1, null, START_MILLIS, 0, 150_000, 1, LAB, List.of(""), Map.of(), 0);
     List<HistoryHeader.ConsoleInfo> consoles =
         List.of(
             new HistoryHeader.ConsoleInfo(0, OSPREY, ConsoleGroup.Behavior.NORMAL, "", true, true),
@@ -228,6 +228,7 @@ final class HistoryFixture {
         update.trackId(),
         new Submission(
             OSPREY,
+            0,
             atMillis,
             atMillis,
             atMillis + resultDelayMillis,
@@ -298,6 +299,6 @@ final class HistoryFixture {
                         index == OSPREY ? new LinkProfile(256, 25, 0) : null,
                         ""))
             .toList();
-    return new LabSpec(posts, false, Precision.STANDARD, 1_800_000, 2, false);
+    return new LabSpec(posts, false, Precision.STANDARD, 1_800_000, 2, false, false);
   }
 }

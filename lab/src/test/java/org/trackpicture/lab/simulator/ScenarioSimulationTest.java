@@ -90,10 +90,46 @@ class ScenarioSimulationTest {
         .isGreaterThan(runScenario("relocate wren", 1, 1).getFigure(latency) + 50);
   }
 
+  @Test
+  void mergesReduceTheSymbolsOfSeveralSensorsDespiteALostPost() throws IOException {
+    String scenario =
+        """
+        warmup_s = 90
+        duration_s = 20
+        auto_merge = %s
+        [[posts]]
+        count = 4
+        [load]
+        mix = "multi_sensor"
+        track_count = 150
+        [[faults]]
+        at_s = 2
+        duration_s = 8
+        action = "kill most:roles"
+        """;
+
+    RunResult byAddress = runFile(scenario.formatted(false), Double.POSITIVE_INFINITY, 1);
+    RunResult byMotion = runFile(scenario.formatted(true), Double.POSITIVE_INFINITY, 1);
+
+    for (RunResult result : List.of(byAddress, byMotion)) {
+      assertThat(result.hasViolations()).as(result.formatSummary()).isFalse();
+      assertThat(result.getFigure(Figure.BACKWARD_STEP_FRACTION)).isLessThan(0.005);
+      assertThat(result.getFigure(Figure.POSITION_ERROR_RATIO)).isLessThan(1);
+      assertThat(result.getFigure(Figure.MIXED_SYMBOL_FRACTION)).isZero();
+    }
+    assertThat(byAddress.getFigure(Figure.SYMBOLS_PER_OBJECT)).isBetween(1.4, 2.0);
+    assertThat(byMotion.getFigure(Figure.SYMBOLS_PER_OBJECT))
+        .isBetween(1.0, byAddress.getFigure(Figure.SYMBOLS_PER_OBJECT) - 0.1);
+  }
+
   private RunResult runScenario(String action, double coresPerPost, int threadCount)
       throws IOException {
-    Path file =
-        Files.writeString(directory.resolve("test.toml"), SCENARIO + "action = '" + action + "'");
+    return runFile(SCENARIO + "action = '" + action + "'", coresPerPost, threadCount);
+  }
+
+  private RunResult runFile(String contents, double coresPerPost, int threadCount)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("test.toml"), contents);
     ForkJoinPool pool = new ForkJoinPool(threadCount);
     try {
       return pool.submit(

@@ -32,6 +32,7 @@ import org.trackpicture.server.access.AccessControl;
 import org.trackpicture.server.archive.TrackArchive;
 import org.trackpicture.server.config.ConnectionLimits;
 import org.trackpicture.server.config.ServerTls;
+import org.trackpicture.server.duplicates.DuplicateMonitor;
 import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.metrics.PostMetrics;
@@ -84,6 +85,7 @@ public final class ApiServer implements AutoCloseable {
       FanOut fanOut,
       Outbox outbox,
       TrackArchive archive,
+      DuplicateMonitor duplicates,
       AccessControl accessControl) {
     eventLoops =
         ArrivalWatermark.createEventLoops(
@@ -140,6 +142,7 @@ public final class ApiServer implements AutoCloseable {
     routes.addAll(
         new OutboxEndpoints(outbox, post, fanOut, accessControl.getAuditLog(), decisionClock)
             .getRoutes());
+    routes.add(new DuplicatesEndpoint(duplicates).getRoute());
     routes.add(new DropSourceEndpoint(post, fanOut, accessControl.getAuditLog()).getRoute());
     routes.addAll(
         new AdminEndpoints(
@@ -168,6 +171,7 @@ public final class ApiServer implements AutoCloseable {
       FanOut fanOut,
       Outbox outbox,
       TrackArchive archive,
+      DuplicateMonitor duplicates,
       AccessControl accessControl)
       throws IOException {
     ApiSettings.Tls tls = settings.tls();
@@ -177,7 +181,8 @@ public final class ApiServer implements AutoCloseable {
             : new ServerTls(
                 tls.certificateFile(), tls.privateKeyFile(), null, post::getClusterTimeMillis);
     ApiServer server =
-        new ApiServer(settings, clusterSettings, post, fanOut, outbox, archive, accessControl);
+        new ApiServer(
+            settings, clusterSettings, post, fanOut, outbox, archive, duplicates, accessControl);
     server.bindSocket(settings, serverTls, accessControl);
     return server;
   }

@@ -34,6 +34,7 @@ public record ClusterFile(
     int expirySeconds,
     int maxTracksPerShard,
     int standbyCount,
+    boolean autoMerge,
     List<String> homeNames,
     int shardsPerHome,
     int poolShardCount,
@@ -67,6 +68,7 @@ public record ClusterFile(
         expirySeconds,
         maxTracksPerShard,
         standbyCount,
+        autoMerge,
         homeNames,
         shardsPerHome,
         poolShardCount,
@@ -100,6 +102,7 @@ public record ClusterFile(
             table.getInt("expiry_seconds", MIN_EXPIRY_SECONDS, MAX_EXPIRY_SECONDS),
             table.getInt("max_tracks_per_shard", 1, MAX_TRACKS_PER_SHARD),
             readStandbyCount(table),
+            readAutoMerge(table),
             table.getStrings("home_names"),
             table.getInt("shards_per_home", 1, MAX_SHARD_COUNT),
             table.getInt("pool_shard_count", 1, MAX_SHARD_COUNT),
@@ -128,6 +131,15 @@ public record ClusterFile(
   public static int readStandbyCount(TomlTable table) {
     return table.getInt(
         "standby_count", 1, Grant.MAX_STANDBY_COUNT, ClusterSettings.DEFAULT_STANDBY_COUNT);
+  }
+
+  /**
+   * Merging by motion removes most duplicate symbols of overlapping sensors. It is off by default,
+   * because a false merge hides a real object. Turn it on where sensors overlap and state no common
+   * id or address (journal/merging-by-motion.md).
+   */
+  public static boolean readAutoMerge(TomlTable table) {
+    return table.getBoolean("auto_merge", false);
   }
 
   public static void checkFormatVersion(TomlTable table) {
@@ -189,6 +201,9 @@ public record ClusterFile(
             .addValue("roster_version", roster.version())
             .addValue("revoked_credentials", roster.revokedCredentials())
             .addValue("cluster_version", roster.clusterVersion());
+    if (autoMerge) {
+      writer.addValue("auto_merge", true);
+    }
     if (!roster.history().isNone()) {
       writer
           .addComment("History " + roster.history().formatId() + ", with its ancestors.")

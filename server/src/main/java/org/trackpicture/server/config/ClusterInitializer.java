@@ -95,6 +95,7 @@ public final class ClusterInitializer {
         Math.toIntExact(spec.expiryMillis() / 1000),
         spec.maxTracksPerShard(),
         spec.standbyCount(),
+        spec.autoMerge(),
         spec.posts().stream().map(PostSpec::name).toList(),
         SHARDS_PER_HOME,
         Math.max(MIN_POOL_SHARD_COUNT, POOL_SHARDS_PER_FAST_POST * fastPostCount),

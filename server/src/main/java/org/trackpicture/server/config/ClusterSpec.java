@@ -15,6 +15,7 @@ public record ClusterSpec(
     long expiryMillis,
     int maxTracksPerShard,
     int standbyCount,
+    boolean autoMerge,
     boolean tls,
     List<PostSpec> posts) {
   public static final long DEFAULT_EXPIRY_MILLIS = 30 * 60_000L;
@@ -31,6 +32,7 @@ public record ClusterSpec(
         DEFAULT_EXPIRY_MILLIS,
         DEFAULT_MAX_TRACKS_PER_SHARD,
         ClusterSettings.DEFAULT_STANDBY_COUNT,
+        false,
         tls,
         posts);
   }

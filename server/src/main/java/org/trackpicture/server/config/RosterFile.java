@@ -68,6 +68,7 @@ public final class RosterFile {
                 ClusterFile.MAX_TRACKS_PER_SHARD,
                 ClusterSpec.DEFAULT_MAX_TRACKS_PER_SHARD),
             ClusterFile.readStandbyCount(table),
+            ClusterFile.readAutoMerge(table),
             table.getBoolean("tls", !posts.stream().allMatch(PostSpec::isLoopback)),
             posts);
     table.rejectUnknownKeys();

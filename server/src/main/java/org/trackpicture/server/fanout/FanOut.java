@@ -191,6 +191,12 @@ public final class FanOut implements PictureListener, AutoCloseable {
     return CompletableFuture.supplyAsync(() -> true, this::submitTask);
   }
 
+  /** Times out, so that its caller's thread can end after this one has. */
+  public CompletableFuture<List<TrackState>> copyLiveTracks() {
+    return CompletableFuture.supplyAsync(livePicture::getLiveTracks, this::submitTask)
+        .orTimeout(LOOKUP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
   /** Returns the ids of the live tracks that count for {@code source}. */
   public CompletableFuture<List<String>> findTrackIds(String source) {
     return CompletableFuture.supplyAsync(() -> livePicture.findTrackIds(source), this::submitTask);

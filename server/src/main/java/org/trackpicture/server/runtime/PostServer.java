@@ -43,6 +43,8 @@ import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.config.KeyCertificate;
 import org.trackpicture.server.config.TlsFiles;
 import org.trackpicture.server.config.Tokens;
+import org.trackpicture.server.duplicates.DuplicateDetector;
+import org.trackpicture.server.duplicates.DuplicateMonitor;
 import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.fanout.LocalContactRecorder;
 import org.trackpicture.server.feed.FeedServer;
@@ -139,6 +141,11 @@ public final class PostServer implements AutoCloseable {
                   post,
                   fanOut.getLocalContacts(),
                   accessControl));
+      DuplicateMonitor duplicates =
+          new DuplicateMonitor(settings.precision(), config.cluster().autoMerge(), post, fanOut);
+      registerComponent(
+          new PeriodicTask(
+              "duplicates", DuplicateDetector.SCAN_INTERVAL_MILLIS, duplicates::scanPicture));
       ApiServer api =
           registerComponent(
               ApiServer.startServer(
@@ -148,6 +155,7 @@ public final class PostServer implements AutoCloseable {
                   fanOut,
                   outbox,
                   archive,
+                  duplicates,
                   accessControl));
       registerComponent(
           FeedServer.startServer(

@@ -33,6 +33,7 @@ import org.trackpicture.server.access.Role;
 import org.trackpicture.server.archive.ArchiveSettings;
 import org.trackpicture.server.archive.TrackArchive;
 import org.trackpicture.server.config.HostPort;
+import org.trackpicture.server.duplicates.DuplicateMonitor;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContactRecorder;
 import org.trackpicture.server.outbox.Outbox;
@@ -52,6 +53,7 @@ abstract class ApiFixture {
   final FakePost post = new FakePost();
   AccessControl accessControl;
   ApiServer server;
+  DuplicateMonitor duplicates;
   Outbox outbox;
   TrackArchive archive;
 
@@ -135,6 +137,7 @@ abstract class ApiFixture {
             FakePost.SETTINGS.precision());
     archive.startThread();
     post.fanOut.setRecorder(archive.getRecorder());
+    duplicates = new DuplicateMonitor(FakePost.SETTINGS.precision(), false, post, post.fanOut);
     server =
         ApiServer.startServer(
             new ApiSettings(
@@ -162,6 +165,7 @@ abstract class ApiFixture {
             post.fanOut,
             outbox,
             archive,
+            duplicates,
             accessControl);
   }
 

@@ -1,0 +1,79 @@
+package org.trackpicture.lab.analysis;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.trackpicture.lab.history.Event;
+import org.trackpicture.lab.history.History;
+import org.trackpicture.lab.history.ShownUpdate;
+import org.trackpicture.lab.history.TrackHistory;
+
+/**
+ * What a history shows of merged ids. A result for an alias names its primary. An alias that was
+ * merged after its last report is only seen to be dropped, so any track can be its primary.
+ */
+final class Merges {
+  private final Map<String, TrackHistory> tracksById = new HashMap<>();
+  private final Map<String, List<String>> aliasIdsByPrimary = new HashMap<>();
+  private final Map<String, List<Event.MergeSeen>> mergesByAlias = new HashMap<>();
+  private final List<TrackHistory> unassignedAliases = new ArrayList<>();
+
+  Merges(History history) {
+    if (history.run().objectCount() == 0) {
+      return;
+    }
+    for (Event.MergeSeen merge : history.getEvents(Event.MergeSeen.class)) {
+      aliasIdsByPrimary
+          .computeIfAbsent(merge.primaryId(), id -> new ArrayList<>())
+          .add(merge.aliasId());
+      mergesByAlias.computeIfAbsent(merge.aliasId(), id -> new ArrayList<>()).add(merge);
+    }
+    for (TrackHistory track : history.tracks()) {
+      tracksById.put(track.id(), track);
+      if (!mergesByAlias.containsKey(track.id())
+          && track.updates().stream().anyMatch(ShownUpdate::dropped)) {
+        unassignedAliases.add(track);
+      }
+    }
+  }
+
+  /**
+   * Returns the other tracks whose positions {@code trackId} can show. No result need name the
+   * middle id of two successive merges.
+   */
+  Stream<TrackHistory> listPossibleAliases(String trackId) {
+    Set<String> ids = new LinkedHashSet<>();
+    Queue<String> pendingIds = new ArrayDeque<>(List.of(trackId));
+    unassignedAliases.forEach(alias -> pendingIds.add(alias.id()));
+    while (!pendingIds.isEmpty()) {
+      String id = pendingIds.remove();
+      if (ids.add(id)) {
+        pendingIds.addAll(aliasIdsByPrimary.getOrDefault(id, List.of()));
+        mergesByAlias
+            .getOrDefault(id, List.of())
+            .forEach(merge -> pendingIds.add(merge.primaryId()));
+      }
+    }
+    return ids.stream().skip(1).flatMap(id -> Stream.ofNullable(tracksById.get(id)));
+  }
+
+  /**
+   * Returns the last primary that a result named until {@code millis}, the first later one, or
+   * {@code aliasId}.
+   */
+  String findPrimaryId(String aliasId, int millis) {
+    String primaryId = aliasId;
+    for (Event.MergeSeen merge : mergesByAlias.getOrDefault(aliasId, List.of())) {
+      if (primaryId.equals(aliasId) || merge.atMillis() <= millis) {
+        primaryId = merge.primaryId();
+      }
+    }
+    return primaryId;
+  }
+}

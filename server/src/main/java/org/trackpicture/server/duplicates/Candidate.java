@@ -1,0 +1,141 @@
+package org.trackpicture.server.duplicates;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Kinematics;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.TrackState;
+
+/** What the detector knows of one live track. */
+final class Candidate {
+  /** A pressure altitude and a geometric one can differ by this much. */
+  private static final double MAX_ALTITUDE_DIFFERENCE_METRES = 600;
+
+  private static final double MAX_COURSE_DIFFERENCE_DEGREES = 12;
+  private static final int MAX_SOURCE_COUNT = 32;
+  private static final int MAX_DISTINCT_ID_COUNT = 16;
+
+  private final Precision precision;
+
+  /** The sources that have been seen to move this track or its aliases. */
+  private final Set<String> sources = new HashSet<>();
+
+  /** The tracks that have been seen apart from this one, so that a later encounter is no merge. */
+  private final Set<String> distinctIds = new LinkedHashSet<>();
+
+  private TrackState track;
+  private String source;
+  private Trail trail;
+
+  // Copies of the track's values, which spare most comparisons their cache misses.
+  private Domain domain = Domain.UNKNOWN;
+  private Affiliation affiliation = Affiliation.UNKNOWN;
+  private double altitudeMetres;
+
+  Candidate(Precision precision, TrackState track) {
+    this.precision = precision;
+    this.track = track;
+    source = Scope.getSourceName(track.attributes().source());
+    sources.add(source);
+    trail = new Trail(precision, track);
+  }
+
+  void addVersion(TrackState version) {
+    if (!version.attributes().source().equals(track.attributes().source())) {
+      source = Scope.getSourceName(version.attributes().source());
+      addSource(source);
+      trail = new Trail(precision, version);
+    }
+    track = version;
+    domain = version.attributes().domain();
+    affiliation = version.attributes().getShownAffiliation();
+    altitudeMetres = precision.toMetres(version.observation().altitude());
+    trail.addPosition(version);
+  }
+
+  void addSourcesOf(Candidate alias) {
+    alias.sources.forEach(this::addSource);
+  }
+
+  void markDistinct(Candidate other) {
+    distinctIds.add(other.getId());
+    if (distinctIds.size() > MAX_DISTINCT_ID_COUNT) {
+      distinctIds.remove(distinctIds.iterator().next());
+    }
+  }
+
+  private void addSource(String name) {
+    if (sources.size() < MAX_SOURCE_COUNT) {
+      sources.add(name);
+    }
+  }
+
+  String getId() {
+    return track.id();
+  }
+
+  String getSource() {
+    return source;
+  }
+
+  Trail getTrail() {
+    return trail;
+  }
+
+  /** One source never has two tracks of one object, and one object never has two identities. */
+  boolean canBeSameObject(Candidate other) {
+    return !contradicts(domain, other.domain, Domain.UNKNOWN)
+        && !contradicts(affiliation, other.affiliation, Affiliation.UNKNOWN)
+        && !(Math.abs(altitudeMetres - other.altitudeMetres) > MAX_ALTITUDE_DIFFERENCE_METRES)
+        && !distinctIds.contains(other.getId())
+        && !other.distinctIds.contains(getId())
+        && Collections.disjoint(sources, other.sources)
+        && !contradicts(getValues().icaoAddress(), other.getValues().icaoAddress(), "")
+        && Boolean.TRUE.equals(getValues().exercise())
+            == Boolean.TRUE.equals(other.getValues().exercise());
+  }
+
+  private Description getValues() {
+    return track.attributes().values();
+  }
+
+  /**
+   * Two devices that travel together differ only in these, so they need an operator's judgement.
+   */
+  boolean hasOtherNameThan(Candidate other) {
+    Attributes own = track.attributes();
+    Attributes others = other.track.attributes();
+    return contradicts(own.getShownLabel(), others.getShownLabel(), "")
+        || contradicts(own.values().squawk(), others.values().squawk(), "");
+  }
+
+  /** Slow objects that cross stay within the noise of their positions for a minute. */
+  boolean statesOtherCourseThan(Candidate other) {
+    Observation own = track.observation();
+    Observation others = other.track.observation();
+    return own.course() != Observation.UNKNOWN
+        && others.course() != Observation.UNKNOWN
+        && Kinematics.isMoving(own, precision)
+        && Math.abs(
+                Math.IEEEremainder(precision.toCourseDegrees(own.course() - others.course()), 360))
+            > MAX_COURSE_DIFFERENCE_DEGREES;
+  }
+
+  private static boolean contradicts(
+      @Nullable Object first, @Nullable Object second, Object unknown) {
+    return first != null
+        && second != null
+        && !first.equals(unknown)
+        && !second.equals(unknown)
+        && !first.equals(second);
+  }
+}

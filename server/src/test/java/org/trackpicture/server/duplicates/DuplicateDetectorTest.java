@@ -1,0 +1,210 @@
+package org.trackpicture.server.duplicates;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.Sequencer;
+import org.trackpicture.core.ownership.ShardLog;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.ObservationHistory;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.ShardMap;
+import org.trackpicture.server.duplicates.DuplicateDetector.Duplicate;
+
+/**
+ * Two radars report in turn. The east one shows everything 300 m further east than the west one.
+ */
+class DuplicateDetectorTest {
+  private static final long START_MILLIS = 1_800_000_000_000L;
+  private static final double METRES_PER_DEGREE = 111_195;
+  private static final double BIAS_METRES = 300;
+  private static final double NOISE_METRES = 20;
+  private static final int SCAN_COUNT = 40;
+  private static final Description AIRCRAFT = new Description(Domain.AIR, null, null, null);
+
+  /** Its id starts with its source's initial. It is at its position in the middle of the test. */
+  private record Track(
+      String id, double eastMetres, double northSpeed, double eastSpeed, Description description) {}
+
+  private final List<Track> tracks = new ArrayList<>();
+  private final Set<String> suggestedPairs = new TreeSet<>();
+  private final Set<String> certainPairs = new TreeSet<>();
+
+  @Test
+  void tracksOfOneObjectAreCertain() {
+    addTracks(0, "w1", "e1");
+
+    scanTracks();
+
+    assertThat(certainPairs).containsExactly("e1 w1");
+  }
+
+  @Test
+  void formationThatIsTighterThanAnUnknownBiasStaysApart() {
+    addTracks(0, "w1", "e1");
+    addTracks(BIAS_METRES, "w2", "e2");
+
+    scanTracks();
+
+    assertThat(suggestedPairs).isEmpty();
+  }
+
+  @Test
+  void learnedBiasPairsTheMembersOfAFormation() {
+    addTracks(0, "w1", "e1");
+    addTracks(BIAS_METRES, "w2", "e2");
+    addSingleObjects();
+
+    scanTracks();
+
+    assertThat(certainPairs)
+        .filteredOn(pair -> !pair.contains("single"))
+        .containsExactly("e1 w1", "e2 w2");
+  }
+
+  @Test
+  void learnedBiasSeparatesTwoObjectsThatOneRadarEachSees() {
+    addTracks(0, "e1");
+    addTracks(BIAS_METRES, "w2");
+    addSingleObjects();
+
+    scanTracks();
+
+    assertThat(certainPairs).isNotEmpty().allMatch(pair -> pair.contains("single"));
+  }
+
+  @Test
+  void crossingObjectsStayApart() {
+    addTracks(0, "w1");
+    tracks.add(new Track("e2", 0, 100, 10, AIRCRAFT));
+
+    scanTracks();
+
+    assertThat(certainPairs).isEmpty();
+  }
+
+  @Test
+  void objectsAtRestAndDevicesWithOtherNamesAreLeftToAnOperator() {
+    tracks.add(new Track("w1", 0, 0, 0, AIRCRAFT));
+    tracks.add(new Track("e1", 0, 0, 0, AIRCRAFT));
+    tracks.add(new Track("w2", 10_000, 100, 0, Description.ofLabel("ALPHA")));
+    tracks.add(new Track("e2", 10_000, 100, 0, Description.ofLabel("BRAVO")));
+
+    scanTracks();
+
+    assertThat(suggestedPairs).containsExactly("e1 w1", "e2 w2");
+    assertThat(certainPairs).isEmpty();
+  }
+
+  @Test
+  void contradictingIdentitiesAndTracksOfOneSourceAreNeverSuggested() {
+    addTracks(0, "w1", "w2");
+    List<List<Object>> contradictions =
+        List.of(
+            List.of(Field.AFFILIATION, Affiliation.FRIEND, Affiliation.HOSTILE),
+            List.of(Field.DOMAIN, Domain.AIR, Domain.LAND),
+            List.of(Field.ICAO_ADDRESS, "4b1908", "4b1909"),
+            List.of(Field.EXERCISE, true, false));
+    for (List<Object> values : contradictions) {
+      Field field = (Field) values.get(0);
+      double eastMetres = 10_000 * tracks.size();
+      tracks.add(
+          new Track("w" + field, eastMetres, 100, 0, AIRCRAFT.withValue(field, values.get(1))));
+      tracks.add(
+          new Track("e" + field, eastMetres, 100, 0, AIRCRAFT.withValue(field, values.get(2))));
+    }
+
+    scanTracks();
+
+    assertThat(suggestedPairs).isEmpty();
+  }
+
+  @Test
+  void mergeIsRequestedAgainOnlyAfterAFailure() {
+    AutoMerger merger = new AutoMerger();
+    List<Duplicate> duplicates =
+        List.of(
+            new Duplicate("a", "b", 0, true),
+            new Duplicate("c", "d", 0, true),
+            new Duplicate("e", "f", 0, false));
+    List<Request> requests = merger.createRequests(duplicates, START_MILLIS);
+    assertThat(requests).hasSize(2);
+
+    merger.recordResults(requests, List.of(new Result.Saved(1, 1, 1, 0), new Result.Unknown()));
+
+    assertThat(merger.createRequests(duplicates, START_MILLIS)).containsExactly(requests.get(1));
+  }
+
+  private void addTracks(double eastMetres, String... ids) {
+    for (String id : ids) {
+      tracks.add(new Track(id, eastMetres, 100, 0, AIRCRAFT));
+    }
+  }
+
+  private void addSingleObjects() {
+    for (int index = 1; index <= 10; index++) {
+      addTracks(10_000 * index, "w-single" + index, "e-single" + index);
+    }
+  }
+
+  private void scanTracks() {
+    Precision precision = Precision.STANDARD;
+    ClusterSettings settings =
+        new ClusterSettings(precision, new ShardMap(List.of(), 1, 1), 1_800_000, 100);
+    ShardLog log = new ShardLog();
+    Sequencer sequencer = new Sequencer(settings, log, 1, 1, () -> 100, new ObservationHistory());
+    DuplicateDetector detector = new DuplicateDetector(precision);
+    SplittableRandom random = new SplittableRandom(1);
+    for (int scan = -SCAN_COUNT / 2; scan < SCAN_COUNT / 2; scan++) {
+      long nowMillis = START_MILLIS + (long) scan * DuplicateDetector.SCAN_INTERVAL_MILLIS;
+      tracks.forEach(
+          track -> sequencer.sequenceRequest(createReport(track, nowMillis, random), nowMillis));
+      for (Duplicate duplicate :
+          detector.scanPicture(
+              tracks.stream().map(track -> log.getTrack(track.id())).toList(), nowMillis)) {
+        String pair = duplicate.trackId() + " " + duplicate.otherId();
+        suggestedPairs.add(pair);
+        if (duplicate.isCertain()) {
+          certainPairs.add(pair);
+        }
+      }
+    }
+  }
+
+  private static Request createReport(Track track, long nowMillis, SplittableRandom random) {
+    boolean isEast = track.id().startsWith("e");
+    long observedMillis = nowMillis - (isEast ? 1_000 : 0);
+    double seconds = (observedMillis - START_MILLIS) / 1000.0;
+    double northMetres = track.northSpeed() * seconds + random.nextGaussian() * NOISE_METRES;
+    double eastMetres =
+        track.eastMetres()
+            + track.eastSpeed() * seconds
+            + (isEast ? BIAS_METRES : 0)
+            + random.nextGaussian() * NOISE_METRES;
+    return new Request.Report(
+        track.id(),
+        Precision.STANDARD.roundObservation(
+            observedMillis,
+            northMetres / METRES_PER_DEGREE,
+            18 + eastMetres / METRES_PER_DEGREE,
+            Double.NaN,
+            Double.NaN,
+            Double.NaN),
+        isEast ? "east" : "west",
+        track.description(),
+        new Quality(new Accuracy(NOISE_METRES, Double.NaN, Double.NaN, Double.NaN), 0, false));
+  }
+}
