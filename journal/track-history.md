@@ -55,8 +55,3 @@ only reached, and is missed by a first read.** The cost on real posts under load
 
 A playback is a second picture in the worker, which is loaded whole for each time. The live stream continues, and feeds the banners. Loading
 a period of versions would play more smoothly, but a minute of the brigade's load is 300 MB of JSON.
-
-## Open defects without a test
-
-- A playback's detail panel says "Standbys none".
-

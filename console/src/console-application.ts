@@ -29,6 +29,7 @@ import { capitalizeText } from "./ui/format";
 import { ListPanel } from "./ui/list-panel";
 import { ManualTrackForm } from "./ui/manual-track-form";
 import { MeasureTool } from "./ui/measure-tool";
+import { MergePanel } from "./ui/merge-panel";
 import { showOperationCards } from "./ui/operation-cards";
 import { OutboxPanel } from "./ui/outbox-panel";
 import { PageOrigin } from "./ui/page-origin";
@@ -91,6 +92,7 @@ export class ConsoleApplication {
   private readonly outbox: Outbox;
   private readonly outboxPanel: OutboxPanel;
   private readonly amendForm: AmendForm;
+  private readonly mergePanel: MergePanel;
   private readonly manualTrackForm: ManualTrackForm;
   private readonly demoOffer: DemoOffer;
   private isFitPending = this.store.state.camera === null;
@@ -119,7 +121,11 @@ export class ConsoleApplication {
     getElement("manual-position", HTMLElement).onfocus = () => {
       this.measureTool.close();
       this.outboxPanel.setOpen(false);
+      this.mergePanel.close();
     };
+    this.mergePanel = new MergePanel(this.tracker, (trackId) =>
+      this.selection.selectTrack(trackId),
+    );
     this.amendForm = new AmendForm(this.tracker, (track) => this.manualTrackForm.openForm(track));
     this.demoOffer = new DemoOffer(this.session, (postName) => {
       this.store.updateState({ showsCluster: true });
@@ -235,6 +241,7 @@ export class ConsoleApplication {
     this.tracker.reopenQueuedReports(status.post);
     void this.outbox.refreshEntries(this.session.client, status);
     if (!this.playback.isActive) void this.selection.checkFilteredTrack(this.session.client);
+    void this.mergePanel.refreshDuplicates(this.session.client);
     if (status.base_map_url)
       this.map.setBaseMapUrl(new URL(status.base_map_url, this.session.client.url).href);
   }
@@ -306,6 +313,7 @@ export class ConsoleApplication {
     else if (this.measureTool.isOpen) this.measureTool.close();
     else if (this.manualTrackForm.isOpen) this.manualTrackForm.cancelReport();
     else if (this.outboxPanel.isOpen) this.outboxPanel.setOpen(false);
+    else if (this.mergePanel.isOpen) this.mergePanel.close();
     else this.selection.selectTrack(null);
   }
 
@@ -360,6 +368,8 @@ export class ConsoleApplication {
     this.pageOrigin.showViewLink();
     this.listPanel.showPage(scene.list, scene.selectedId);
     // A scene that was built for an earlier selection must not fill the panel of this one.
+    if (scene.selectedId === selectedId && scene.selected)
+      this.mergePanel.showTrack(scene.selected.track);
     if (scene.selectedId === selectedId && scene.playback) {
       this.selection.showScene(scene, [], scene.playback.timeMillis);
     } else if (scene.selectedId === selectedId) {
@@ -377,6 +387,7 @@ export class ConsoleApplication {
       scene.contacts.retainedCount > 0 ||
       this.manualTrackForm.isOpen ||
       this.playback.isActive ||
+      this.mergePanel.isOpen ||
       this.amendForm.hasInput;
     this.pageOrigin.replacePageIfRequired(!postCondition && !hasOpenWork);
   }

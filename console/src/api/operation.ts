@@ -3,6 +3,9 @@ import type { Amendment, ManualReport } from "./types";
 export type TrackChange =
   | { method: "PATCH"; body: Amendment }
   | { method: "PUT"; body: ManualReport; isNewTrack?: boolean }
+  | { method: "MERGE"; body: { with: string } }
+  /** Its track is an alias. */
+  | { method: "SEPARATE" }
   /** `isUnsaved` says that the operator drops a local contact, or cancels a voice report. */
   | { method: "DELETE"; isUnsaved?: boolean };
 

@@ -1,6 +1,7 @@
-import type { Operation } from "./operation";
+import type { Operation, TrackChange } from "./operation";
 import type {
   DemoStatus,
+  DuplicateList,
   OutboxEntry,
   PostStatus,
   RecordedTrack,
@@ -14,6 +15,10 @@ const REQUEST_TIMEOUT_MILLIS = 10_000;
 const HISTORY_TIMEOUT_MILLIS = 60_000;
 /** A filter with this prefix makes a response empty. */
 const UNUSED_ID_PREFIX = "~~~~~~~~";
+const HTTP_METHODS_OF_MERGES: Partial<Record<TrackChange["method"], string>> = {
+  MERGE: "PUT",
+  SEPARATE: "DELETE",
+};
 
 /** A response with an error status. The message is the problem document's `detail`. */
 export class HttpError extends Error {
@@ -72,6 +77,10 @@ export class PostClient {
     return this.requestHistory(`/v1/history/${encodeURIComponent(trackId)}`, period);
   }
 
+  getDuplicates(): Promise<DuplicateList> {
+    return this.requestJson("GET", "/v1/duplicates");
+  }
+
   getOutbox(): Promise<{ entries: OutboxEntry[] }> {
     return this.requestJson("GET", "/v1/outbox");
   }
@@ -100,7 +109,8 @@ export class PostClient {
   /** Returns `unknown` unless a response proves what happened. */
   async submitOperation(operation: Operation): Promise<UpdateResult> {
     try {
-      return await this.sendOperation("/v1/tracks", operation);
+      const isMerge = operation.change.method in HTTP_METHODS_OF_MERGES;
+      return await this.sendOperation(isMerge ? "/v1/merges" : "/v1/tracks", operation);
     } catch (error) {
       if (!(error instanceof HttpError) || error.statusCode >= 500) return { status: "unknown" };
       const reason = error.statusCode === 400 ? "invalid" : "rejected";
@@ -111,7 +121,7 @@ export class PostClient {
   private sendOperation<T>(collectionPath: string, operation: Operation): Promise<T> {
     const { trackId, change, idempotencyKey, decidedAtMillis, decidedAfterMillis } = operation;
     return this.requestJson(
-      change.method,
+      HTTP_METHODS_OF_MERGES[change.method] ?? change.method,
       `${collectionPath}/${encodeURIComponent(trackId)}`,
       {
         "Content-Type": "application/json",

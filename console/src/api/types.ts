@@ -89,6 +89,8 @@ export interface TrackDetails extends TrackClaims {
   source?: string;
   /** The federate from which the position is. */
   origin?: string;
+  /** The aliases, whose reports and decisions apply to this track. */
+  merged_ids?: string[];
   dropped_at?: number;
   revived_at?: number;
 }
@@ -114,6 +116,19 @@ export interface LocalContact extends Track {
   known?: true;
   /** The post has converged, and the position is still unsaved. */
   detached?: true;
+}
+
+/** Two tracks that are likely one object. */
+export interface Duplicate {
+  track_id: string;
+  with: string;
+  distance_m: number;
+}
+
+export interface DuplicateList {
+  /** Includes the pairs that `duplicates` omits. */
+  count: number;
+  duplicates: Duplicate[];
 }
 
 export interface SavedTrack extends Track {

@@ -121,6 +121,7 @@ export interface MapLabel {
 /** Why the selected track is not shown. */
 export type Absence =
   | { cause: "filtered" | "missing" }
+  | { cause: "merged"; primaryId: string }
   | { cause: "dropped" | "expired"; timeMillis: number; wasAlert: boolean };
 
 export interface ListPage {

@@ -57,6 +57,9 @@ function getTrail(tracks: FilteredTracks, slot: number): Point[] {
 }
 
 function getAbsence(picture: Picture, request: SceneRequest, slot: number | undefined): Absence {
+  const primaryId =
+    request.selectedId === null ? undefined : picture.table.findPrimaryId(request.selectedId);
+  if (primaryId !== undefined) return { cause: "merged", primaryId };
   if (slot === undefined) return { cause: "missing" };
   const removal = picture.findRemoval(slot);
   if (removal?.drop) {

@@ -40,7 +40,7 @@ export function normalizeText(text: string): string {
 export function createTextKeys(
   id: string,
   label: string,
-  { squawk = "", icao_address = "" }: TrackDetails,
+  { squawk = "", icao_address = "", merged_ids = [] }: TrackDetails,
 ): TextKeys {
   // A number is preceded by its digit count, before a separator between two numbers is removed.
   const numberedName = (label || id).replaceAll(
@@ -48,7 +48,7 @@ export function createTextKeys(
     (_, digits: string) => String(digits.length).padStart(3, "0") + digits,
   );
   return {
-    searchKeys: [id, label, squawk, icao_address].filter(Boolean).map(normalizeText),
+    searchKeys: [id, label, squawk, icao_address, ...merged_ids].filter(Boolean).map(normalizeText),
     sortKey: normalizeText(numberedName),
   };
 }

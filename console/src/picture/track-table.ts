@@ -93,6 +93,13 @@ export class TrackTable {
     return contactSlot !== undefined && this.isShown(contactSlot) ? contactSlot : this.findSlot(id);
   }
 
+  /** Returns the id of the track that `aliasId` is merged into. */
+  findPrimaryId(aliasId: string): string | undefined {
+    return this.id.find(
+      (_, slot) => this.present[slot] && this.details[slot].merged_ids?.includes(aliasId),
+    );
+  }
+
   getTextKeys(slot: number): TextKeys {
     return (this.textKeys[slot] ??= createTextKeys(
       this.id[slot],

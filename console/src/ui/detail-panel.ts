@@ -31,7 +31,11 @@ export function showAbsence(trackId: string, explanation: string): void {
   setTextById("detail-type", explanation);
 }
 
-export function showDetails(track: TrackView, standbys: string[], timeMillis: number): void {
+export function showDetails(
+  track: TrackView,
+  standbys: string[] | undefined,
+  timeMillis: number,
+): void {
   const panel = getElement("details", HTMLElement);
   const { quality, details } = track;
   panel.dataset.age = AGE_CLASS_NAMES[track.ageClass];
@@ -62,7 +66,7 @@ export function showDetails(track: TrackView, standbys: string[], timeMillis: nu
     source: details.origin ? "" : (details.source ?? ""),
     "cot-type": details.cot_type ?? "",
     owner: track.owner,
-    standbys: standbys.join(", ") || "none",
+    standbys: standbys ? standbys.join(", ") || "none" : "",
     epoch: String(track.epoch),
     version: String(track.version),
   };

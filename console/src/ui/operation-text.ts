@@ -18,6 +18,8 @@ const SUPERSEDED_TEXTS = {
   PATCH: "this or a later decision",
   PUT: "this or a newer observation, or a later drop",
   DELETE: "a newer observation, a later decision or a drop",
+  MERGE: "this merge or a later decision",
+  SEPARATE: "this separation or a later decision",
 };
 
 export function describeRefusal({ reason, detail }: { reason: string; detail?: string }): string {
@@ -43,6 +45,8 @@ function describeSaved(
 
 export function describeOperation({ trackId, change }: Operation): string {
   if (change.method === "DELETE") return `Drop ${trackId}`;
+  if (change.method === "MERGE") return `Merge ${trackId} and ${change.body.with}`;
+  if (change.method === "SEPARATE") return `Separate ${trackId}`;
   if (change.method === "PUT") return `Report ${change.body.label ?? trackId}`;
   const { affiliation, label } = change.body;
   const values = [affiliation && formatName(affiliation), label && `“${label}”`].filter(Boolean);

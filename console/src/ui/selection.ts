@@ -97,9 +97,10 @@ export class Selection {
     getElement("detail-follow", HTMLElement).ariaPressed = String(isFollowing);
     getElement("detail-filter-reset", HTMLElement).hidden = !canBeFiltered;
     if (absence) showAbsence(selectedId ?? "", describeAbsence(absence, canBeFiltered));
+    if (absence?.cause === "merged") this.store.updateState({ selectedId: absence.primaryId });
     if (!selected) return;
     const shard = shards.find((entry) => entry.shard === selected.track.shard);
-    showDetails(selected.track, shard?.standbys ?? [], timeMillis);
+    showDetails(selected.track, shard?.standbys, timeMillis);
     const { position } = selected.track;
     if (isFollowing) this.map.centrePosition(position);
     else if (this.isRevealPending || (!this.hasPanned && this.map.isInViewport(position)))

@@ -168,6 +168,8 @@ export function describeAbsence(absence: Absence, isFilterActive: boolean): stri
   switch (absence.cause) {
     case "filtered":
       return "Hidden by the filter.";
+    case "merged":
+      return `Merged into ${absence.primaryId}.`;
     case "dropped":
       return absence.wasAlert
         ? `The alert ended at ${formatTime(absence.timeMillis)}: it was cancelled or dropped.`
