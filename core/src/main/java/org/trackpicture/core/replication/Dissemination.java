@@ -135,7 +135,9 @@ public final class Dissemination {
   private final class ChangeDispatcher implements Replica.Observer {
     @Override
     public void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous) {
-      observationHistory.addState(state);
+      if (entry.isUndated() || entry.hasBeenAlert()) {
+        observationHistory.addState(state);
+      }
       changeListener.accept(state);
       shown.onChanged(replica, entry, state, previous);
       streams.onChanged(entry, state, previous, inputMillis);
