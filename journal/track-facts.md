@@ -10,7 +10,7 @@ name ended an alert, a late report reverted an identity, and a correction of a d
 
 A track stores who stated what and when (`core.facts.TrackFacts`). `joinFacts` is commutative, associative and idempotent, and
 `TrackView.computeView` is a pure function of the facts. The owner, the merge after a forced recovery, a feed's retries and the local layer
-all use these two. Facts are keyed by cluster of origin and original id (`Scope`); only the own scope has a producer yet.
+all use these two. Facts are keyed by cluster of origin and original id (`Scope`).
 `RequestOrder`, `RequestTimes`, `DescriptionMerge`, `ClockCorrections`, `DeviceTimes`, the merges and the witnesses are deleted.
 The switch added 5,859 lines to `core` and removed 5,427, so `core` did not shrink. About 950 of the new lines read the old formats and
 code the new ones.
@@ -58,15 +58,20 @@ Bits with `benchmark-codec --precision standard --scale 0.2`, 0.3.0 against this
 Both loads have one source name, so they cause no fact records. This table has 500 aircraft in one shard, receivers that each report every
 second, and batches of 20 ms:
 
-| Receivers | Versions per report | Record bits per report | Record bytes per track in a snapshot | Bytes of a state on disk | Owner's µs per report |
+| Receivers | Versions per report | Record bits per report: id as text | Id as a hash | And without implied moves | Record bytes per track in a snapshot |
 | --- | --- | --- | --- | --- | --- |
-| 1 | 1.00 | 0 | 0 | 97 | 0.9 |
-| 2 | 0.50 | 89 | 79 | 122 | 4 to 7 |
-| 3 | 0.33 | 103 | 107 | 147 | 4 |
-| 6 | 0.17 | 115 | 194 | 222 | 6 |
+| 1 | 1.00 | 0 | 0 | 0 | 0 |
+| 2 | 0.50 | 88 | 52 | 30 | 79 |
+| 3 | 0.33 | 104 | 54 | 39 | 107 |
+| 6 | 0.17 | 116 | 54 | 47 | 194 |
 
-The times are from one run on a loaded machine. A record costs 145 to 175 bits, ten times a coded version, because it repeats the
-track's id as text. Coding it with the log's dictionary is the obvious next gain.
+`FactRecordSizeTest` is that load. A record names its track by 24 bits of a hash, unless that is ambiguous among the tracks with hidden
+facts. The log's dictionary would save about 13 bits more, but it belongs to the followers' stream, which a record does not enter, and a
+stored record would then depend on a codec's state. A record also used to repeat the reporting source's moves, which its version implies.
+
+A record still costs 56 to 60 bits, against 22 for a version in a shard log. With three receivers per aircraft, followers would get 46 bits
+per report in place of 7, so only members hold records. Nothing else needs them: a federation gateway exports the facts that versions carry, and each step of
+a [merge](merged-ids.md) makes a version that carries all facts.
 
 ## Migration
 

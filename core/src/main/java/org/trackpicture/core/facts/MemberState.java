@@ -1,6 +1,7 @@
 package org.trackpicture.core.facts;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.trackpicture.core.facts.ShardRecord.Restatements;
 import org.trackpicture.core.facts.ShardRecord.StoredKey;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.Hashes;
 
 /** What the {@link ShardRecord}s of one shard add up to. */
 public final class MemberState {
@@ -26,6 +28,10 @@ public final class MemberState {
   static final Floors NO_FLOORS = new Floors(0, 0);
 
   private final Map<String, StoredFacts> hiddenFactsById = new LinkedHashMap<>();
+
+  /** The keys of {@link #hiddenFactsById} by {@link #hashId}. */
+  private final Map<Integer, List<String>> hiddenIdsByHash = new HashMap<>();
+
   private final Map<String, Relocation> relocationsById = new LinkedHashMap<>();
 
   /** Oldest first. */
@@ -55,7 +61,33 @@ public final class MemberState {
   }
 
   void setHiddenFacts(String trackId, @Nullable StoredFacts facts) {
-    hiddenFactsById.compute(trackId, (id, held) -> facts);
+    if (facts == null) {
+      if (hiddenFactsById.remove(trackId) != null) {
+        hiddenIdsByHash.computeIfPresent(
+            hashId(trackId), (hash, ids) -> ids.remove(trackId) && ids.isEmpty() ? null : ids);
+      }
+    } else if (hiddenFactsById.put(trackId, facts) == null) {
+      hiddenIdsByHash.computeIfAbsent(hashId(trackId), hash -> new ArrayList<>(1)).add(trackId);
+    }
+  }
+
+  private static int hashId(String trackId) {
+    return (int)
+        (Hashes.mixBits(trackId.hashCode()) & ((1 << Byte.SIZE * ShardRecords.ID_HASH_BYTES) - 1));
+  }
+
+  /** Returns the only id with hidden facts and {@code idHash}, or an empty text. */
+  private String findHiddenId(int idHash) {
+    List<String> ids = hiddenIdsByHash.getOrDefault(idHash, List.of());
+    return ids.size() == 1 ? ids.get(0) : "";
+  }
+
+  /** A standby has hidden facts of no more tracks than its owner, so it finds the same id. */
+  Restatements createRestatements(String trackId, List<Restatement> restatements) {
+    int idHash = hashId(trackId);
+    return findHiddenId(idHash).equals(trackId)
+        ? new Restatements("", idHash, restatements)
+        : new Restatements(trackId, 0, restatements);
   }
 
   @Nullable Relocation getRelocation(String trackId) {
@@ -114,14 +146,13 @@ public final class MemberState {
     if (record instanceof HiddenFacts hidden) {
       setHiddenFacts(hidden.trackId(), hidden.facts());
     } else if (record instanceof Restatements change) {
-      TrackState version = findTrack.apply(change.trackId());
+      TrackState version =
+          findTrack.apply(
+              change.trackId().isEmpty() ? findHiddenId(change.idHash()) : change.trackId());
       if (version != null) {
-        StoredFacts base =
-            Objects.requireNonNullElse(getHiddenFacts(version.id()), version.attributes().facts());
         setHiddenFacts(
             version.id(),
-            new StoredFacts(
-                restateClaims(base.facts(), change.restatements()), version.observation().time()));
+            restateClaims(getHiddenFacts(version.id()), version, change.restatements()));
       }
     } else if (record instanceof Relocation relocation) {
       relocationsById.put(relocation.trackId(), relocation);
@@ -135,8 +166,11 @@ public final class MemberState {
     }
   }
 
-  static TrackFacts restateClaims(TrackFacts facts, List<Restatement> restatements) {
-    List<SourceFacts> sources = new ArrayList<>(facts.sources());
+  /** The result still implies the moves of the reporting source since the stored facts. */
+  static StoredFacts restateClaims(
+      @Nullable StoredFacts hidden, TrackState version, List<Restatement> restatements) {
+    StoredFacts base = Objects.requireNonNullElse(hidden, version.attributes().facts());
+    List<SourceFacts> sources = new ArrayList<>(base.facts().sources());
     for (Restatement part : restatements) {
       if (part.sourceIndex() < sources.size()) {
         sources.set(
@@ -146,7 +180,7 @@ public final class MemberState {
                 .restateClaims(part.fieldMask(), part.timeMillis(), part.isReport()));
       }
     }
-    return facts.withSources(List.copyOf(sources));
+    return new StoredFacts(base.facts().withSources(List.copyOf(sources)), base.observationTime());
   }
 
   /** Ends the count of a relocation that {@code version} has made obsolete. */
@@ -158,7 +192,7 @@ public final class MemberState {
   }
 
   public void removeTrack(String trackId) {
-    hiddenFactsById.remove(trackId);
+    setHiddenFacts(trackId, null);
     relocationsById.remove(trackId);
   }
 

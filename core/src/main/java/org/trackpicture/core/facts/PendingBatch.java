@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.ShardRecord.Effect;
 import org.trackpicture.core.facts.ShardRecord.HiddenFacts;
 import org.trackpicture.core.facts.ShardRecord.Restatement;
-import org.trackpicture.core.facts.ShardRecord.Restatements;
 import org.trackpicture.core.ownership.LogBatch;
 import org.trackpicture.core.ownership.ShardLog;
 import org.trackpicture.core.track.Precision;
@@ -143,20 +142,20 @@ final class PendingBatch {
   private void logFacts(TrackState version, @Nullable StoredFacts logged) {
     TrackFacts facts = memberState.getFacts(version, precision);
     memberState.setHiddenFacts(version.id(), logged);
-    if (facts.equals(MemberState.expandFacts(logged, version, precision))) {
+    TrackFacts implied = MemberState.expandFacts(logged, version, precision);
+    if (facts.equals(implied)) {
       return;
     }
     if (logged != null && facts.equals(MemberState.expandFacts(null, version, precision))) {
       addRecord(new HiddenFacts(version.id(), null));
       return;
     }
-    StoredFacts stored = StoredFacts.fromFacts(facts, version);
-    TrackFacts base = Objects.requireNonNullElse(logged, version.attributes().facts()).facts();
-    List<Restatement> restatements = findRestatements(base.sources(), facts.sources());
+    List<Restatement> restatements = findRestatements(implied.sources(), facts.sources());
+    StoredFacts restated = MemberState.restateClaims(logged, version, restatements);
     addRecord(
-        MemberState.restateClaims(base, restatements).equals(stored.facts())
-            ? new Restatements(version.id(), restatements)
-            : new HiddenFacts(version.id(), stored));
+        facts.equals(MemberState.expandFacts(restated, version, precision))
+            ? memberState.createRestatements(version.id(), restatements)
+            : new HiddenFacts(version.id(), StoredFacts.fromFacts(facts, version)));
   }
 
   private static List<Restatement> findRestatements(

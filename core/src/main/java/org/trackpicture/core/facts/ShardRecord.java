@@ -18,8 +18,13 @@ public sealed interface ShardRecord {
    */
   record HiddenFacts(String trackId, @Nullable StoredFacts facts) implements ShardRecord {}
 
-  /** A change of a track's facts that only raises times. It is never part of a snapshot. */
-  record Restatements(String trackId, List<Restatement> restatements) implements ShardRecord {}
+  /**
+   * A change of a track's facts that only raises times. It is never part of a snapshot.
+   *
+   * @param trackId empty if {@code idHash} names the track among those that have hidden facts
+   */
+  record Restatements(String trackId, int idHash, List<Restatement> restatements)
+      implements ShardRecord {}
 
   /** The arguments of {@link SourceFacts#restateClaims} for the source at {@code sourceIndex}. */
   record Restatement(int sourceIndex, int fieldMask, long timeMillis, boolean isReport) {}

@@ -23,6 +23,8 @@ public final class ShardRecords {
   /** An urgent copy carries this many of each table's newest entries, in about 1 KB. */
   static final int MAX_URGENT_ENTRY_COUNT = 32;
 
+  static final int ID_HASH_BYTES = 3;
+
   /** Ordinals are part of the format. */
   private enum Type {
     HIDDEN_FACTS,
@@ -31,7 +33,12 @@ public final class ShardRecords {
     KEY,
     COLLECTED_ID,
     FLOORS,
-    EFFECT
+    EFFECT,
+    /**
+     * One restatement with the hash of its id, which nearly every report of a second source causes.
+     */
+    HASHED_RESTATEMENT,
+    HASHED_RESTATEMENTS
   }
 
   private ShardRecords() {}
@@ -106,15 +113,7 @@ public final class ShardRecords {
           (stored, output) ->
               format.writeFacts(stored.facts(), output.writeSigned(stored.observationTime())));
     } else if (record instanceof Restatements change) {
-      writer.writeEnum(Type.RESTATEMENTS).writeString(change.trackId());
-      writer.writeList(
-          change.restatements(),
-          (part, output) -> {
-            output
-                .writeByte(part.sourceIndex() << 1 | (part.isReport() ? 1 : 0))
-                .writeUnsigned(part.fieldMask());
-            format.writeTime(part.timeMillis(), output);
-          });
+      writeRestatements(change, format, writer);
     } else if (record instanceof Relocation relocation) {
       writer
           .writeEnum(Type.RELOCATION)
@@ -156,7 +155,12 @@ public final class ShardRecords {
               reader.readString(), reader.readNullable(input -> readStoredFacts(format, input)));
       case RESTATEMENTS ->
           new Restatements(
-              reader.readString(), reader.readList(input -> readRestatement(format, input)));
+              reader.readString(), 0, reader.readList(input -> readRestatement(format, input)));
+      case HASHED_RESTATEMENT ->
+          new Restatements("", readIdHash(reader), List.of(readRestatement(format, reader)));
+      case HASHED_RESTATEMENTS ->
+          new Restatements(
+              "", readIdHash(reader), reader.readList(input -> readRestatement(format, input)));
       case RELOCATION ->
           new Relocation(
               reader.readString(),
@@ -182,6 +186,36 @@ public final class ShardRecords {
   private static StoredFacts readStoredFacts(FactsFormat format, ByteReader reader) {
     long observationTime = reader.readSigned();
     return new StoredFacts(format.readFacts(reader), observationTime);
+  }
+
+  private static void writeRestatements(
+      Restatements change, FactsFormat format, ByteWriter writer) {
+    boolean isSingle = change.trackId().isEmpty() && change.restatements().size() == 1;
+    if (change.trackId().isEmpty()) {
+      writer.writeEnum(isSingle ? Type.HASHED_RESTATEMENT : Type.HASHED_RESTATEMENTS);
+      for (int index = 0; index < ID_HASH_BYTES; index++) {
+        writer.writeByte(change.idHash() >> Byte.SIZE * index & 0xFF);
+      }
+    } else {
+      writer.writeEnum(Type.RESTATEMENTS).writeString(change.trackId());
+    }
+    if (!isSingle) {
+      writer.writeUnsigned(change.restatements().size());
+    }
+    for (Restatement part : change.restatements()) {
+      writer
+          .writeByte(part.sourceIndex() << 1 | (part.isReport() ? 1 : 0))
+          .writeUnsigned(part.fieldMask());
+      format.writeTime(part.timeMillis(), writer);
+    }
+  }
+
+  private static int readIdHash(ByteReader reader) {
+    int idHash = 0;
+    for (int index = 0; index < ID_HASH_BYTES; index++) {
+      idHash |= reader.readByte() << Byte.SIZE * index;
+    }
+    return idHash;
   }
 
   private static Restatement readRestatement(FactsFormat format, ByteReader reader) {
