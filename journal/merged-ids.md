@@ -35,6 +35,12 @@ state that a takeover could lose. `AliasRouter` sends a request where the pictur
   [remaining limit](bug-suspend-hides-age.md) of a machine whose uptime stops: 0.75 s after a suspension of 17 s it stated a lag of 338 ms, because no
   peer had yet corrected its time. That has nothing to do with merges, and is not fixed. The workload now runs only with the ordinary load.
 
+## A track number that gains its address
+
+The ASTERIX feed continues such a track as `icao:ADDRESS`, and withdraws the number's id, to which it now adds the address. The number's id is
+the smaller one, so a merge renames the aircraft. It therefore happens only if an operator has amended the number's track. In
+`AsterixDecoderTest`, the expected reports gained that one.
+
 ## Limits
 
 - A decision about the merged track stays with the primary after a separation. Only a reuse of the primary's id passes it to the aliases.

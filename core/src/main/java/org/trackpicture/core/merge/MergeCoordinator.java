@@ -151,8 +151,12 @@ public final class MergeCoordinator {
         : null;
   }
 
+  /**
+   * A track that its sensor has ended takes over a live one only to keep an operator's amendment.
+   */
   private static boolean canMergeAutomatically(TrackState track) {
     return !track.dropped()
+        && (!track.attributes().isWithdrawn() || track.attributes().getLastAmendment() != null)
         && track.attributes().getMerges().stream()
             .noneMatch(
                 merge ->

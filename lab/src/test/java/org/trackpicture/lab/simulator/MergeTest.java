@@ -156,6 +156,22 @@ class MergeTest {
     assertThat(getTrack(radio, aliasId).attributes().getMerges()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void endedTrackThatGainsAnAddressIsMergedOnlyToKeepItsAmendment(boolean isAmended) {
+    submitRequest(createReport(primaryId, ADDRESSED, LATITUDE));
+    if (isAmended) submitRequest(createAmendment(primaryId));
+    submitRequest(
+        new Request.Withdrawal(
+            primaryId, "sensor of " + primaryId, cluster.scheduler.getTrueWallMillis(), false));
+
+    submitRequest(createReport(aliasId, ADDRESSED, LATITUDE));
+    reportForMillis(10_000, aliasId);
+
+    assertThat(isListed(radio)).isEqualTo(isAmended);
+    assertThat(getTrack(radio, primaryId).attributes().isWithdrawn()).isEqualTo(!isAmended);
+  }
+
   @Test
   void implausibleReportEndsAnAutomaticMerge() {
     reportBoth(ADDRESSED);

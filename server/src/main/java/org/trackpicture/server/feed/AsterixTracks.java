@@ -94,7 +94,14 @@ final class AsterixTracks {
         previous != null
             && !isLate(previous, timeMillis)
             && (previous.isStartPending() || previous.addressId() != null);
-    reportValues(trackId, target, startsTrack && addressId == null, timeMillis, isDated, sink);
+    reportValues(
+        trackId,
+        describeTarget(trackId, target),
+        target,
+        startsTrack && addressId == null,
+        timeMillis,
+        isDated,
+        sink);
     reportSignal(sensorName, trackId, target, timeMillis, isDated, sink);
     // The record that ends a track can repeat the time of its last position.
     boolean isObsolete =
@@ -113,6 +120,17 @@ final class AsterixTracks {
         && previous != null
         && previous.addressId() == null
         && !previous.hasEnded()) {
+      // With the address, the posts can carry an operator's amendment over by a merge.
+      if (continuesObject && target.hasPosition()) {
+        reportValues(
+            previous.trackId(),
+            describeTarget(trackId, target),
+            target,
+            false,
+            timeMillis,
+            isDated,
+            sink);
+      }
       sink.onDelete(previous.trackId(), timeMillis, false);
     }
     Use located = continuesObject && !target.hasPosition() ? previous : null;
@@ -151,8 +169,9 @@ final class AsterixTracks {
                 > MAX_JUMP_METRES + MAX_SPEED_METRES_PER_SECOND * Math.abs(elapsedMillis) / 1000);
   }
 
-  private void reportValues(
+  private static void reportValues(
       String trackId,
+      Description description,
       AsterixTarget target,
       boolean startsTrack,
       long timeMillis,
@@ -173,8 +192,7 @@ final class AsterixTracks {
             optional.checkNumber(ValueRange.ALT_M, target.altitude),
             optional.checkNumber(ValueRange.SPEED_MPS, target.speed),
             target.course,
-            describeTarget(trackId, target)
-                .withValue(Field.LABEL, optional.checkLabel(target.callsign)),
+            description.withValue(Field.LABEL, optional.checkLabel(target.callsign)),
             startsTrack ? quality.withNewTrack() : quality),
         isDated);
   }

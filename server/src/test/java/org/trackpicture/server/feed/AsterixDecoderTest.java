@@ -171,8 +171,10 @@ class AsterixDecoderTest {
         .containsExactly(
             tuple(TRACK_ID, false),
             tuple("icao:4b1908", false),
+            tuple(TRACK_ID, false),
             tuple("icao:4b1908", false),
             tuple(TRACK_ID, true));
+    assertThat(sink.reports.get(2).description().icaoAddress()).isEqualTo("4b1908");
     assertThat(getEvents()).containsExactly("withdraw " + TRACK_ID);
   }
 
