@@ -31,6 +31,9 @@ state that a takeover could lose. `AliasRouter` sends a request where the pictur
 - A post holds an alias's tombstone until the primary lists it, for at most about 5 s, so that clients never see both or neither. The first
   version held every such tombstone. `LagIsReported` failed, because a compacted tombstone also hid a later position. Only the next version is
   held now, so a post that is catching up can briefly show both or neither.
+- An independent test on real processes found what the simulator's workload had avoided. A version omitted an alias's alert once the primary had a
+  later one of its kind, so a separation lost it. A primary that nobody reports stayed at the alias's position; the merge now keeps its own. A
+  cleared amendment returned at the alias, and an exercise could be merged with a real track.
 - The sensors of `MergeWorkload` first ran during `SuccessiveWrongClocks`, which has no load otherwise. Seed 234 then showed the
   [remaining limit](bug-suspend-hides-age.md) of a machine whose uptime stops: 0.75 s after a suspension of 17 s it stated a lag of 338 ms, because no
   peer had yet corrected its time. That has nothing to do with merges, and is not fixed. The workload now runs only with the ordinary load.
@@ -45,6 +48,7 @@ the smaller one, so a merge renames the aircraft. It therefore happens only if a
 
 - A decision about the merged track stays with the primary after a separation. Only a reuse of the primary's id passes it to the aliases.
 - Only the reporting source's position is stored. Another alias returns at its position from before the merge, with its true age, until its next report.
+  A primary whose own sensor still reports stays at the alias's position until that sensor's next report.
 - A primary that refuses an alias, for its limit of 16 or because it was dropped meanwhile, ends a merge that was answered `saved`.
 - The history of an alias ends with its drop, and continues under the primary's id.
 

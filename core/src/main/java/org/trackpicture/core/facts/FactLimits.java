@@ -17,7 +17,7 @@ public final class FactLimits {
 
   /** Evicts the oldest sources and events that the view does not need, and unshown details. */
   public static TrackFacts limitFacts(TrackFacts unlimited, ClusterSettings settings) {
-    TrackFacts facts = MergedFacts.removeSeparated(limitMerges(unlimited));
+    TrackFacts facts = MergedFacts.removeSeparated(limitMerges(unlimited), settings.precision());
     if (facts.sources().size() <= MAX_SOURCE_COUNT && facts.events().isEmpty()) {
       return facts;
     }
@@ -36,6 +36,8 @@ public final class FactLimits {
     // Evicting a removal before the alerts that it has ended would raise them again.
     Comparator<Event> eventOrder =
         Comparator.<Event, Boolean>comparing(event -> isShown(event, view))
+            .thenComparing(
+                event -> !facts.merges().isEmpty() && isNewestOfKind(event, facts.events()))
             .thenComparingLong(event -> event.receipts().getLastMillis());
     while (limited.events().size() > MAX_EVENT_COUNT) {
       limited = evictOne(limited.events(), eventOrder, limited::withEvents, keepsView);
@@ -76,12 +78,14 @@ public final class FactLimits {
                         && alert.statedAtMillis() == event.getStatedAtMillis());
   }
 
+  /** Each id counts by itself, because a separation shows its own alerts again. */
   static boolean isNewestOfKind(Event event, List<Event> events) {
     return events.stream()
         .noneMatch(
             other ->
                 other.key().type() == event.key().type()
                     && other.key().kind() == event.key().kind()
+                    && other.key().scope().equals(event.key().scope())
                     && Event.KEY_ORDER.compare(other, event) > 0);
   }
 

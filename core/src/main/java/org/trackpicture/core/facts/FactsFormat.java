@@ -38,10 +38,7 @@ final class FactsFormat {
             | (facts.events().isEmpty() ? 0 : HAS_EVENTS)
             | (facts.merges().isEmpty() ? 0 : HAS_MERGES));
     if (position != null) {
-      position.observation().writeTo(writer);
-      position.quality().writeTo(writer);
-      writeName(position.source(), writer);
-      writer.writeSigned(position.enteredAtMillis()).writeBoolean(position.hasFix());
+      writePosition(position, writer);
     }
     writer.writeList(facts.sources(), this::writeSource);
     if (!facts.amendments().isEmpty()) writer.writeList(facts.amendments(), this::writeAmendments);
@@ -53,14 +50,7 @@ final class FactsFormat {
   TrackFacts readFacts(ByteReader reader) {
     int flags = reader.readByte();
     return new TrackFacts(
-        (flags & HAS_POSITION) == 0
-            ? null
-            : new Position(
-                Observation.readFrom(reader),
-                Quality.readFrom(reader),
-                readName(reader),
-                reader.readSigned(),
-                reader.readBoolean()),
+        (flags & HAS_POSITION) == 0 ? null : readPosition(reader),
         List.copyOf(reader.readList(this::readSource)),
         (flags & HAS_AMENDMENTS) == 0 ? List.of() : reader.readList(this::readAmendments),
         (flags & HAS_DROPS) == 0 ? List.of() : reader.readList(this::readDrop),
@@ -68,12 +58,30 @@ final class FactsFormat {
         (flags & HAS_MERGES) == 0 ? List.of() : reader.readList(this::readMerge));
   }
 
+  private void writePosition(Position position, ByteWriter writer) {
+    position.observation().writeTo(writer);
+    position.quality().writeTo(writer);
+    writeName(position.source(), writer);
+    writer.writeSigned(position.enteredAtMillis()).writeBoolean(position.hasFix());
+  }
+
+  private Position readPosition(ByteReader reader) {
+    return new Position(
+        Observation.readFrom(reader),
+        Quality.readFrom(reader),
+        readName(reader),
+        reader.readSigned(),
+        reader.readBoolean());
+  }
+
   private void writeMerge(MergeState merge, ByteWriter writer) {
     writeName(merge.aliasId(), writer);
     writeName(merge.primaryId(), writer);
     writeTime(merge.startedAtMillis(), writer);
     merge.origin().writeTo(writer.writeEnum(merge.phase()));
-    writer.writeBoolean(merge.isSeparatedByOperator());
+    writer
+        .writeBoolean(merge.isSeparatedByOperator())
+        .writeNullable(merge.primaryPosition(), this::writePosition);
   }
 
   private MergeState readMerge(ByteReader reader) {
@@ -84,7 +92,8 @@ final class FactsFormat {
             readTime(reader),
             reader.readEnum(MergeState.Phase.values()),
             Origin.readFrom(reader),
-            reader.readBoolean());
+            reader.readBoolean(),
+            reader.readNullable(this::readPosition));
     if (!merge.aliasId().isEmpty() && merge.aliasId().compareTo(merge.primaryId()) <= 0) {
       throw new MalformedDataException("the alias of " + merge + " is not the greater id");
     }

@@ -73,7 +73,8 @@ public final class MemberState {
 
   private static int hashId(String trackId) {
     return (int)
-        (Hashes.mixBits(trackId.hashCode()) & ((1 << Byte.SIZE * ShardRecords.ID_HASH_BYTES) - 1));
+        (Hashes.mixBits(trackId.hashCode())
+            & ((1 << (Byte.SIZE * ShardRecords.ID_HASH_BYTES)) - 1));
   }
 
   /** Returns the only id with hidden facts and {@code idHash}, or an empty text. */

@@ -90,13 +90,13 @@ final class MergeRules {
     if (request.separates()) {
       MergeState ended = Objects.requireNonNull(latest);
       return new MergeState(
-          "", ended.primaryId(), ended.startedAtMillis(), Phase.SEPARATING, origin, true);
+          ended.primaryId(), ended.startedAtMillis(), Phase.SEPARATING, origin, true);
     }
     long startedAtMillis =
         active != null
             ? active.startedAtMillis()
             : Math.max(nowMillis, latest == null ? 0 : latest.startedAtMillis() + 1);
-    return new MergeState("", request.otherId(), startedAtMillis, Phase.MERGING, origin, false);
+    return new MergeState(request.otherId(), startedAtMillis, Phase.MERGING, origin, false);
   }
 
   /** Returns whether {@code facts} show the effect of an earlier copy of {@code request}. */
@@ -166,7 +166,6 @@ final class MergeRules {
       if (merge.aliasId().isEmpty()) {
         MergeState ended =
             new MergeState(
-                "",
                 merge.primaryId(),
                 merge.startedAtMillis() + 1,
                 Phase.SEPARATED,

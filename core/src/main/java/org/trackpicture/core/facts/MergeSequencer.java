@@ -92,7 +92,9 @@ final class MergeSequencer {
         step.getAllFacts()
             .withPosition(
                 position == null ? null : position.withMinTime(held.observation().time()));
-    TrackFacts facts = FactLimits.limitFacts(heldFacts.joinFacts(added), settings);
+    TrackFacts facts =
+        FactLimits.limitFacts(
+            MergedFacts.keepOwnPosition(heldFacts, heldFacts.joinFacts(added)), settings);
     TrackState contents =
         TrackVersions.createContents(
             held.id(), held, facts, TrackView.computeView(facts, settings), settings);

@@ -1,6 +1,7 @@
 package org.trackpicture.core.facts;
 
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Origin;
 
 /**
@@ -10,6 +11,7 @@ import org.trackpicture.core.track.Origin;
  * @param startedAtMillis rises with each new merge of the two ids
  * @param origin the latest decision of an operator, or {@link Origin#NONE} for an automatic merge
  * @param isSeparatedByOperator whether an operator has ended it, so that no automatic one follows
+ * @param primaryPosition at the primary, its last own position that an alias has replaced
  */
 public record MergeState(
     String aliasId,
@@ -17,7 +19,8 @@ public record MergeState(
     long startedAtMillis,
     Phase phase,
     Origin origin,
-    boolean isSeparatedByOperator) {
+    boolean isSeparatedByOperator,
+    @Nullable Position primaryPosition) {
   static final Comparator<MergeState> KEY_ORDER =
       Comparator.comparing(MergeState::aliasId).thenComparing(MergeState::primaryId);
 
@@ -30,6 +33,15 @@ public record MergeState(
     /** The alias takes its requests again, and the primary keeps its facts until it has them. */
     SEPARATING,
     SEPARATED
+  }
+
+  MergeState(
+      String primaryId,
+      long startedAtMillis,
+      Phase phase,
+      Origin origin,
+      boolean isSeparatedByOperator) {
+    this("", primaryId, startedAtMillis, phase, origin, isSeparatedByOperator, null);
   }
 
   public boolean isActive() {
@@ -55,12 +67,26 @@ public record MergeState(
         startedAtMillis,
         phase.compareTo(other.phase) >= 0 ? phase : other.phase,
         origin.compareTo(other.origin) >= 0 ? origin : other.origin,
-        isSeparatedByOperator || other.isSeparatedByOperator);
+        isSeparatedByOperator || other.isSeparatedByOperator,
+        primaryPosition == null || other.primaryPosition == null
+            ? (primaryPosition == null ? other.primaryPosition : primaryPosition)
+            : primaryPosition.joinPosition(other.primaryPosition));
   }
 
   public MergeState withPhase(Phase newPhase) {
     return new MergeState(
-        aliasId, primaryId, startedAtMillis, newPhase, origin, isSeparatedByOperator);
+        aliasId,
+        primaryId,
+        startedAtMillis,
+        newPhase,
+        origin,
+        isSeparatedByOperator,
+        primaryPosition);
+  }
+
+  MergeState withPrimaryPosition(Position position) {
+    return new MergeState(
+        aliasId, primaryId, startedAtMillis, phase, origin, isSeparatedByOperator, position);
   }
 
   /** Returns this copy of the track {@code fromId} as the track {@code toId} holds it. */
@@ -71,7 +97,8 @@ public record MergeState(
         startedAtMillis,
         phase,
         origin,
-        isSeparatedByOperator);
+        isSeparatedByOperator,
+        primaryPosition);
   }
 
   static String moveId(String trackId, String fromId, String toId) {

@@ -3,9 +3,13 @@ package org.trackpicture.core.facts;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.MergeState.Phase;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 
@@ -75,13 +79,64 @@ public final class MergedFacts {
   }
 
   /** Removes what was stated for the ids whose separation is complete. */
-  static TrackFacts removeSeparated(TrackFacts facts) {
+  static TrackFacts removeSeparated(TrackFacts facts, Precision precision) {
     if (facts.merges().isEmpty()) {
       return facts;
     }
     Predicate<String> isKept = id -> leadsTo(facts, id, "", MergedFacts::holdsFacts);
-    return selectFacts(
-        facts, isKept, merge -> merge.aliasId().isEmpty() || isKept.test(merge.primaryId()));
+    TrackFacts kept =
+        selectFacts(
+            facts, isKept, merge -> merge.aliasId().isEmpty() || isKept.test(merge.primaryId()));
+    Position position = facts.position();
+    return position == null || isKept.test(Scope.getAliasId(position.source()))
+        ? kept
+        : restorePosition(kept, position, precision);
+  }
+
+  /**
+   * Returns the track to its own last position, unless its sensor has reported since, and so will
+   * move it. An observation time never falls, so the position becomes undated.
+   */
+  private static TrackFacts restorePosition(
+      TrackFacts facts, Position ofAlias, Precision precision) {
+    return facts.merges().stream()
+        .filter(merge -> merge.primaryId().isEmpty())
+        .flatMap(merge -> Stream.ofNullable(merge.primaryPosition()))
+        .max(Position.TIME_ORDER)
+        .filter(
+            own ->
+                own.hasFix()
+                    && facts.getLastReportMillis()
+                        <= Math.max(
+                            own.enteredAtMillis(),
+                            precision.toMillis(own.observation().time() + 1)))
+        .map(
+            own ->
+                facts.withPosition(
+                    own.withObservation(
+                        own.observation().withTime(ofAlias.observation().time()),
+                        own.quality().withUndated())))
+        .orElse(facts);
+  }
+
+  /** Returns {@code facts} with the own position of {@code before}, if an alias has replaced it. */
+  static TrackFacts keepOwnPosition(TrackFacts before, TrackFacts facts) {
+    Position own = before.position();
+    Position next = facts.position();
+    if (own == null
+        || next == null
+        || !Scope.getAliasId(own.source()).isEmpty()
+        || Scope.getAliasId(next.source()).isEmpty()) {
+      return facts;
+    }
+    return facts.withMerges(
+        facts.merges().stream()
+            .map(
+                merge ->
+                    merge.primaryId().isEmpty() && merge.isActive()
+                        ? merge.withPrimaryPosition(own)
+                        : merge)
+            .toList());
   }
 
   private static boolean holdsFacts(MergeState merge) {
@@ -120,11 +175,29 @@ public final class MergedFacts {
             primary.id(),
             aliasId)
         .joinFacts(
-            TrackFacts.NONE.withDrops(
-                facts.drops().stream()
-                    .filter(drop -> drop.scope().equals(Scope.OWN) && drop.isByOperator())
-                    .filter(drop -> drop.droppedAtMillis() > merge.startedAtMillis())
-                    .toList()));
+            TrackFacts.NONE
+                .withDrops(
+                    facts.drops().stream()
+                        .filter(drop -> drop.scope().equals(Scope.OWN) && drop.isByOperator())
+                        .filter(drop -> drop.droppedAtMillis() > merge.startedAtMillis())
+                        .toList())
+                .withAmendments(selectClearings(facts, merge.startedAtMillis())));
+  }
+
+  /** An operator who has cleared a value of the merged track has also cleared that of the alias. */
+  private static List<Amendments> selectClearings(TrackFacts facts, long sinceMillis) {
+    Decisions shown = TrackView.selectAmendments(facts).removeOwnersClearing();
+    UnaryOperator<Origin> selectRecent =
+        origin -> origin.decidedAtMillis() > sinceMillis ? origin : Origin.NONE;
+    return Amendments.fromDecisions(
+        new Decisions(
+            null,
+            shown.affiliation() == null
+                ? selectRecent.apply(shown.affiliationOrigin())
+                : Origin.NONE,
+            null,
+            shown.label() == null ? selectRecent.apply(shown.labelOrigin()) : Origin.NONE,
+            Origin.NONE));
   }
 
   private static TrackFacts selectFacts(

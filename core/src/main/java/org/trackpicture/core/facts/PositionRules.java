@@ -174,6 +174,8 @@ final class PositionRules {
   /** A confirmed relocation takes the track over too. */
   private boolean isReportingSource(TrackState held, Request.Report report, boolean isReachable) {
     return report.source().equals(held.attributes().source())
+        || !MergedFacts.isMerged(
+            held.attributes().facts().facts(), Scope.getAliasId(held.attributes().source()))
         || !isReachable
         || (reportingSources.canTakeOver(held, report)
             && (!Scope.isFederateSource(report.source())

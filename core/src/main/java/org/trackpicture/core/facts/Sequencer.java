@@ -270,7 +270,7 @@ public final class Sequencer {
     if (held != null && facts.equals(heldFacts)) {
       return VersionWriter.createSuperseded(held);
     }
-    facts = FactLimits.limitFacts(facts, settings);
+    facts = FactLimits.limitFacts(MergedFacts.keepOwnPosition(heldFacts, facts), settings);
     TrackView view = TrackView.computeView(facts, settings);
     // Only a return or a later drop changes what a tombstone shows.
     if (held != null

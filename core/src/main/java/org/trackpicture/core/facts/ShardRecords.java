@@ -194,7 +194,7 @@ public final class ShardRecords {
     if (change.trackId().isEmpty()) {
       writer.writeEnum(isSingle ? Type.HASHED_RESTATEMENT : Type.HASHED_RESTATEMENTS);
       for (int index = 0; index < ID_HASH_BYTES; index++) {
-        writer.writeByte(change.idHash() >> Byte.SIZE * index & 0xFF);
+        writer.writeByte((change.idHash() >> (Byte.SIZE * index)) & 0xFF);
       }
     } else {
       writer.writeEnum(Type.RESTATEMENTS).writeString(change.trackId());
@@ -213,7 +213,7 @@ public final class ShardRecords {
   private static int readIdHash(ByteReader reader) {
     int idHash = 0;
     for (int index = 0; index < ID_HASH_BYTES; index++) {
-      idHash |= reader.readByte() << Byte.SIZE * index;
+      idHash |= reader.readByte() << (Byte.SIZE * index);
     }
     return idHash;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.TrackFacts;
@@ -44,10 +45,8 @@ public final class AliasRouter {
     if (requests.size() == 1
         && requests.get(0) instanceof Request.Merge merge
         && !merge.separates()) {
-      // The owner of the alias cannot tell whether the primary exists.
-      TrackState primary = index.findTrack(index.resolveId(merge.otherId()));
-      if (primary == null || (primary.dropped() && primary.attributes().findPrimaryId() == null)) {
-        String detail = "the picture has no track " + merge.otherId();
+      String detail = findObstacle(merge);
+      if (detail != null) {
         onResults.accept(List.of(new Result.Refused(RefusalReason.INVALID, detail)));
         return;
       }
@@ -57,6 +56,18 @@ public final class AliasRouter {
         requests,
         requests.stream().map(request -> redirectRequest(request, findTargetId(request))).toList(),
         onResults);
+  }
+
+  /** The owner of the alias does not know the primary. */
+  private @Nullable String findObstacle(Request.Merge merge) {
+    TrackState primary = index.findTrack(index.resolveId(merge.otherId()));
+    TrackState alias = index.findTrack(index.resolveId(merge.trackId()));
+    if (primary == null || (primary.dropped() && primary.attributes().findPrimaryId() == null)) {
+      return "the picture has no track " + merge.otherId();
+    }
+    return alias != null && alias.attributes().isExercise() != primary.attributes().isExercise()
+        ? "only one of " + merge.trackId() + " and " + merge.otherId() + " is an exercise"
+        : null;
   }
 
   /** The owner of an alias decides its merges, and whether its id was reused. */

@@ -3,7 +3,6 @@ package org.trackpicture.core.merge;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -178,8 +177,7 @@ public final class MergeCoordinator {
         && (first.getShownAffiliation() == second.getShownAffiliation()
             || first.getShownAffiliation() == Affiliation.UNKNOWN
             || second.getShownAffiliation() == Affiliation.UNKNOWN)
-        && Objects.equals(first.values().exercise(), true)
-            == Objects.equals(second.values().exercise(), true)
+        && first.isExercise() == second.isExercise()
         && Kinematics.isReachable(
             settings.precision(),
             Domain.AIR,

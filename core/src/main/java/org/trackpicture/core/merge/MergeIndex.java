@@ -92,6 +92,13 @@ public final class MergeIndex implements PictureListener {
     boolean isNextVersion =
         mergingVersionsById.getOrDefault(track.id(), -1L) == track.version() - 1;
     indexState(track);
+    Held held = heldById.get(track.id());
+    if (held != null
+        && track.attributes().findPrimaryId() != null
+        && track.version() == held.tombstone().version() + 1) {
+      heldById.put(track.id(), new Held(track, held.deadlineMillis()));
+      return;
+    }
     releaseTombstone(track.id());
     if (isNextVersion
         && track.attributes().findPrimaryId() != null

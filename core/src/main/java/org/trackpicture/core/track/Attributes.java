@@ -195,6 +195,10 @@ public record Attributes(
     return source.equals(onlySource) && facts.facts().belongsOnlyTo(onlySource);
   }
 
+  public boolean isExercise() {
+    return Objects.equals(values().exercise(), true);
+  }
+
   public boolean isAlert() {
     return !alerts().isEmpty();
   }

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
@@ -48,11 +49,20 @@ class MergeTest {
     }
   }
 
-  @Test
-  void eachPostReplacesTheAliasInTheStepThatListsIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void eachPostReplacesTheAliasInTheStepThatListsIt(int repetitionCount) {
     reportBoth(AIRCRAFT);
     submitRequest(createAmendment(aliasId));
     submitRequest(createDecision(primaryId, aliasId));
+    for (int delayMillis = 0; delayMillis < repetitionCount * 300; delayMillis += 300) {
+      cluster.scheduler.scheduleAfterMillis(
+          delayMillis,
+          () ->
+              radio
+                  .getProcess()
+                  .submitRequests(List.of(createDecision(primaryId, aliasId)), results -> {}));
+    }
 
     script.runUntil(
         "every post lists the alias",
@@ -81,6 +91,54 @@ class MergeTest {
     waitForTrack(aliasId, track -> !track.dropped() && track.attributes().isAlert());
     waitForTrack(primaryId, track -> !track.dropped() && !track.attributes().isAlert());
     assertThat(submitRequest(createReport(aliasId, AIRCRAFT, LATITUDE)).primaryId()).isEmpty();
+  }
+
+  @Test
+  void eachIdKeepsItsOwnAlertOfOneKind() {
+    mergeTracks();
+    for (String id : List.of(aliasId, primaryId)) {
+      submitRequest(createReport(id, AIRCRAFT.withValue(Field.COT_TYPE, "b-a-o-tbl"), LATITUDE));
+    }
+
+    separateTracks();
+
+    assertThat(List.of(aliasId, primaryId))
+        .allMatch(id -> getTrack(radio, id).attributes().isAlert());
+  }
+
+  @Test
+  void separationReturnsEachIdToItsOwnPositionAndKeepsAClearedAmendmentCleared() {
+    reportBoth(AIRCRAFT);
+    submitRequest(createAmendment(aliasId));
+    mergeTracks();
+    submitRequest(
+        new Request.Amendment(
+            primaryId,
+            Request.NO_OPERATION_ID,
+            script.workload.createOrigin(),
+            true,
+            null,
+            false,
+            null));
+    while (getTrack(radio, primaryId).observation().latitude() == LATITUDE) {
+      submitRequest(createReport(aliasId, AIRCRAFT, LATITUDE + 400));
+    }
+
+    separateTracks();
+
+    assertThat(getTrack(radio, primaryId).observation().latitude()).isEqualTo(LATITUDE);
+    assertThat(getTrack(radio, primaryId).attributes().quality().isUndated()).isTrue();
+    assertThat(getTrack(radio, aliasId).observation().latitude()).isEqualTo(LATITUDE + 400);
+    assertThat(getTrack(radio, aliasId).attributes().operatorAffiliation()).isNull();
+  }
+
+  @Test
+  void exerciseIsNotMergedWithARealTrack() {
+    submitRequest(createReport(aliasId, AIRCRAFT.withValue(Field.EXERCISE, true), LATITUDE));
+    reportBoth(AIRCRAFT);
+
+    assertThat(submitRequest(createDecision(aliasId, primaryId)).toString())
+        .contains("is an exercise");
   }
 
   @Test
@@ -234,6 +292,17 @@ class MergeTest {
     reportBoth(AIRCRAFT);
     assertThat(submitRequest(createDecision(aliasId, primaryId))).isInstanceOf(Result.Saved.class);
     waitForMerge();
+  }
+
+  private void separateTracks() {
+    assertThat(submitRequest(createDecision(aliasId, ""))).isInstanceOf(Result.Saved.class);
+    for (String id : List.of(aliasId, primaryId)) {
+      waitForTrack(
+          id,
+          track ->
+              !track.dropped()
+                  && track.attributes().getMerges().get(0).phase() == MergeState.Phase.SEPARATED);
+    }
   }
 
   private void waitForMerge() {
