@@ -1,5 +1,7 @@
 package org.trackpicture.core.cluster;
 
+import static org.trackpicture.core.placement.PlacementPolicy.HUB_COUNT;
+
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -9,9 +11,6 @@ import org.trackpicture.core.link.Links;
 
 /** Chooses the peers that a radio monitors: its hubs, and the candidates that could become one. */
 final class HubSelector {
-  /** With one hub, the loss of a radio's relay would also cut it off. */
-  static final int HUB_COUNT = 2;
-
   /** Heartbeats to twice this many silent peers take 14% of a 256 kbit/s uplink. */
   private static final int GROUP_SIZE = 12;
 

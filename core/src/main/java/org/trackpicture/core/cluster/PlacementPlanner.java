@@ -39,9 +39,6 @@ public final class PlacementPlanner {
   /** Longer than a hub's heartbeat interval, and shorter than a pair's timeout. */
   private static final long MAX_HUB_SILENCE_MILLIS = 600;
 
-  /** A hub of this many radios fills its uplink when they all begin to monitor it. */
-  private static final int MIN_BUSY_HUB_RADIO_COUNT = 12;
-
   private record Capacity(int linkKbps, long announcedAtMillis) {}
 
   private final Clock clock;
@@ -138,7 +135,7 @@ public final class PlacementPlanner {
         .filter(
             peerId ->
                 posts.get(peerId).keepsRoles()
-                    && (hasMissedHeartbeats(peerId) || isBusyRadioHub(peerId)))
+                    && hasMissedHeartbeats(peerId))
         .forEach(peerId -> posts.set(peerId, posts.get(peerId).withHealth(Health.CATCHING_UP)));
     localPost.getPeerIds().stream()
         .filter(
@@ -178,18 +175,6 @@ public final class PlacementPlanner {
     return !membership.hasRadioEnd(peerId)
         && clock.getMonotonicMillis() - links.getLastHeardMillis(peerId)
             > 2 * TimeBase.HEARTBEAT_MILLIS;
-  }
-
-  /**
-   * Returns whether {@code peerId} is one of the radios that replace the lost fast posts as hubs.
-   * Their beacons and gossip would delay their answers as a standby by seconds.
-   */
-  private boolean isBusyRadioHub(int peerId) {
-    List<Integer> radioIds = localPost.getPeerIds().stream().filter(membership::isRadio).toList();
-    return radioIds.size() >= MIN_BUSY_HUB_RADIO_COUNT
-        && radioIds.size() < localPost.getPeerIds().size()
-        && !hearsFastPost()
-        && radioIds.subList(0, HubSelector.HUB_COUNT).contains(peerId);
   }
 
   /** See {@link ClusterView#getRelayRanking}. */

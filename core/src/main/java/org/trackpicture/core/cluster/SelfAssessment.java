@@ -215,8 +215,12 @@ public final class SelfAssessment {
         || announcements.isRadio(peerId) == announcements.isRadio(localPost.getPostId())) {
       return false;
     }
-    return path.lossFraction()
-        > (hasQueue(peerId) ? JAMMED_LOSS_FRACTION / 2 : JAMMED_LOSS_FRACTION);
+    // Radios that are a quorum are in every group, so an early verdict is worth some wrong ones.
+    long queueStepCount =
+        Math.min(
+            getQueueMillis(peerId) / (FULL_QUEUE_MILLIS + 1),
+            localPost.getRoster().hasRadioQuorum() ? 2 : 1);
+    return path.lossFraction() > JAMMED_LOSS_FRACTION / (1 + Math.max(0, queueStepCount));
   }
 
   /** Returns whether the fast link of {@code peerId} has a queue, which most other paths lack. */

@@ -145,6 +145,11 @@ final class PartnerMonitor {
         : 1 + clock.getMonotonicMillis() - silence.suspectedAtMillis;
   }
 
+  boolean isNewlySuspected(Incarnation partner) {
+    long suspectedMillis = getSuspectedMillis(partner);
+    return suspectedMillis > 0 && suspectedMillis < TimeBase.ROUND_TRIP_BOUND_MILLIS;
+  }
+
   /** Judges the contact with {@code partner}. See also {@link Placement#shouldReplace}. */
   Verdict assessPartner(Incarnation partner) {
     int postId = partner.postId();

@@ -174,6 +174,7 @@ final class Placement {
     return settings.standbyCount() > 1
         && !planner.isOnlyMemberOutsideSite(shard, groupIds.get(0), groupIds.get(1), postId)
         && (announcement == null
+            || planner.getPlan().secondStandbyIds().get(shard) == postId
             || !(announcement.draining() || announcement.measurements().takesStreams()));
   }
 

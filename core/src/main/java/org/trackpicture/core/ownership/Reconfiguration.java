@@ -147,6 +147,15 @@ final class Reconfiguration {
       boolean hasFailed = verdict == Verdict.FAILED || placement.shouldReplace(grant, partner);
       verdicts.put(partner, hasFailed ? Verdict.FAILED : verdict);
     }
+    // A jammed radio misses another radio first. The fast member hears both, and sees which it is.
+    if (membership.isRadio(local.postId())
+        && partners.stream()
+            .anyMatch(
+                other ->
+                    !membership.isRadio(other.postId()) && verdicts.get(other) == Verdict.HEALTHY)) {
+      verdicts.replaceAll(
+          (other, verdict) -> partnerMonitor.isNewlySuspected(other) ? Verdict.SUSPECT : verdict);
+    }
     // The copy itself can make its candidate look too busy to replace a failing owner.
     if (member.isSealed() && !copies.isEmpty() && partnerMonitor.isFailing(grant.owner())) {
       verdicts.put(grant.owner(), Verdict.FAILED);
@@ -212,7 +221,8 @@ final class Reconfiguration {
 
   /**
    * Returns the member that runs the group's votes. The holder of the highest ballot comes first,
-   * because it needs no prepare phase, and then the nearest member. A radio's vote would be slow.
+   * because it needs no prepare phase, and then the nearest member. A radio's vote would be slow,
+   * unless the radios are the quorum.
    */
   private Incarnation selectVoteRunner(Map<Incarnation, Verdict> verdicts) {
     Incarnation holder = consensus.getBallotHolder(grant);
@@ -223,7 +233,7 @@ final class Reconfiguration {
   }
 
   private int rankVoteRunner(int postId, boolean holdsBallot) {
-    if (membership.isRadio(postId)) {
+    if (membership.isRadio(postId) && !(holdsBallot && membership.getRoster().hasRadioQuorum())) {
       return Integer.MAX_VALUE;
     }
     float delayMillis = membership.getLinkDelayMillis(postId);

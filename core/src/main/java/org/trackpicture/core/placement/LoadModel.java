@@ -2,6 +2,7 @@ package org.trackpicture.core.placement;
 
 import static org.trackpicture.core.placement.Plan.NO_POST;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -72,6 +73,12 @@ final class LoadModel {
     return secondWeights[postId];
   }
 
+  /** Returns the used fraction of a radio's link if it is also the second standby of a shard. */
+  double getSecondLinkUse(int radioId, ShardDemand shard) {
+    return getLinkUse(
+        radioId, (secondWeights[radioId] + shard.getWeight()) * KBITS_PER_RADIO_UPDATE);
+  }
+
   /** See {@link #addPair}. */
   void addRelay(int radioId, int relayId, int count) {
     if (relayId != NO_POST) {
@@ -128,6 +135,11 @@ final class LoadModel {
 
   int getRelayedRadioCount(int postId) {
     return relayedRadioCounts[postId];
+  }
+
+  /** Returns the number of roles that connect {@code postId} with any other post. */
+  int getRoleCount(int postId) {
+    return Arrays.stream(sharedRoleCounts[postId]).sum();
   }
 
   int getSharedRoleCount(int firstId, int secondId) {

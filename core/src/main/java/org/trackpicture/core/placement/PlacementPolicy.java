@@ -52,6 +52,9 @@ public final class PlacementPolicy {
   /** The heartbeats and acknowledgements of each partner take up to 10% of a radio's link. */
   private static final double RADIO_PARTNER_PRICE_MILLIS = 400;
 
+  /** A radio that is a second standby publishes the shard once the fast posts are lost. */
+  private static final double RADIO_ROLE_PRICE_MILLIS = 150;
+
   /** Spreads the takeover of a lost post's shards over several standbys. */
   private static final double SAME_PARTNER_PRICE_MILLIS = 2;
 
@@ -73,6 +76,12 @@ public final class PlacementPolicy {
   /** Owners whose delays differ by less have the same claim to low-delay standbys. */
   public static final int DELAY_CLASS_MILLIS = 150;
 
+  /** With one hub, the loss of a radio's relay would also cut it off. */
+  public static final int HUB_COUNT = 2;
+
+  /** A hub of this many radios fills its uplink when they all begin to monitor it. */
+  private static final int MIN_BUSY_HUB_RADIO_COUNT = 12;
+
   private static final int MAX_SWEEP_COUNT = 4;
 
   private record Choice(int postId, int violations, double costMillis) {
@@ -87,6 +96,10 @@ public final class PlacementPolicy {
   private final ClusterState state;
   private final List<Candidate> posts;
   private final int[] availableIds;
+
+  /** The first radios replace lost fast posts as hubs, which delays their other answers. */
+  private final List<Integer> busyHubIds;
+
   private final LoadModel load;
   private final double maxShare;
   private final double typicalDelayMillis;
@@ -102,6 +115,12 @@ public final class PlacementPolicy {
     posts = state.posts();
     availableIds =
         IntStream.range(0, posts.size()).filter(id -> posts.get(id).isAvailable()).toArray();
+    List<Integer> radioIds =
+        IntStream.range(0, posts.size()).filter(id -> posts.get(id).radio()).boxed().toList();
+    busyHubIds =
+        radioIds.size() > MIN_BUSY_HUB_RADIO_COUNT && radioIds.size() < posts.size()
+            ? radioIds.subList(0, HUB_COUNT)
+            : List.of();
     var delaysMillis =
         posts.stream()
             .filter(post -> post.keepsRoles() && !post.radio())
@@ -144,8 +163,18 @@ public final class PlacementPolicy {
         && postId != standbyId
         && !state.isOnlyMemberOutsideSite(shard, ownerId, standbyId, postId)
         && posts.get(postId).keepsRoles()
-        && !posts.get(postId).radio()
-        && !state.streamSubscriberIds().contains(postId);
+        && (posts.get(postId).radio()
+            ? needsSecondRadio(ownerId, standbyId)
+                && load.getSecondLinkUse(postId, shard) <= MAX_LINK_USE
+            : !state.streamSubscriberIds().contains(postId));
+  }
+
+  /**
+   * Radios that are a quorum must continue without the fast posts. If each were left alone in its
+   * groups, the copies and the votes of all shards would fill their links at once.
+   */
+  private boolean needsSecondRadio(int ownerId, int standbyId) {
+    return state.radiosAreQuorum() && posts.get(ownerId).radio() != posts.get(standbyId).radio();
   }
 
   /** Returns the same plan for the same {@code state}, on every post. */
@@ -290,6 +319,8 @@ public final class PlacementPolicy {
                     post.sharesSiteWith(owner)
                         && post.sharesSiteWith(posts.get(standbyIds[shard]))))
             + Violation.NOT_PREFERRED.weighIf(!isPreferred(ownerId, postId))
+            + Violation.LINK_CLASS.weighIf(
+                post.radio() != needsSecondRadio(ownerId, standbyIds[shard]))
             + Violation.SAME_FAILURE_DOMAIN.weighIf(
                 post.failureDomain().equals(owner.failureDomain())
                     || post.failureDomain().equals(posts.get(standbyIds[shard]).failureDomain())),
@@ -298,6 +329,7 @@ public final class PlacementPolicy {
                 ? -getStandbyDiscount(owner, post)
                 : getLoadPrice(postId, 0, share) + getPartnerPrice(standbyIds[shard], postId))
             + getPartnerPrice(ownerId, postId)
+            + (post.radio() && !isHolder ? RADIO_ROLE_PRICE_MILLIS * load.getRoleCount(postId) : 0)
             - (isBackup ? RADIO_PARTNER_PRICE_MILLIS : 0));
   }
 
@@ -462,6 +494,9 @@ public final class PlacementPolicy {
 
   private double getPartnerPrice(int ownerId, int standbyId) {
     int sharedRoleCount = load.getSharedRoleCount(ownerId, standbyId);
+    if (busyHubIds.contains(standbyId)) {
+      return FULL_RADIO_PRICE_MILLIS;
+    }
     if (posts.get(ownerId).radio() || posts.get(standbyId).radio()) {
       return sharedRoleCount == 0 ? RADIO_PARTNER_PRICE_MILLIS : 0;
     }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trackpicture.lab.agent.Workload;
 import org.trackpicture.lab.history.Limits;
-import org.trackpicture.lab.history.ViolationKind;
 import org.trackpicture.lab.report.RunResult;
 import org.trackpicture.lab.scenario.Figure;
 import org.trackpicture.lab.scenario.Scenario;
@@ -25,13 +24,9 @@ class RadioBrigadeTest {
 
   @TempDir Path directory;
 
-  /** Only the last assertion is expected to fail. */
   @Test
-  @ExpectedFailure(bug = "radio-majority-stalls", message = "stalled shards")
   void partitionViolatesNoPromiseIfNoHubBecomesAStandby() throws IOException, InterruptedException {
-    RunResult result = runPartition(2);
-    assertThat(result.getViolationKinds()).isSubsetOf(ViolationKind.SHARD_STALLED);
-    assertThat(result.hasViolations()).as("stalled shards").isFalse();
+    assertThat(runPartition(2).getViolationKinds()).isEmpty();
   }
 
   @Test

@@ -47,7 +47,7 @@ class StandbyLagTest {
   @Test
   void forcedRecoveryStartsOnlyOnceACutOffPairCountsItsLag() {
     ScriptedCluster script =
-        new ScriptedCluster(
+        ScriptedCluster.createPairs(
             LoadedClusters.createLinks(LinkClass.SATELLITE, 1, 4),
             ClusterLayout.DEFAULT_EXPIRY_MILLIS,
             1);
