@@ -74,6 +74,7 @@ final class ShardMember {
   private @Nullable StandbyRole previousStandbyRole;
   private @Nullable CommitTracker previousCommits;
   private long previousOwnerEndMillis;
+  private long previousStandbyEndMillis;
 
   ShardMember(
       Clock clock,
@@ -283,6 +284,7 @@ final class ShardMember {
       copies.stopSending();
     }
     previousStandbyRole = standbyRole;
+    previousStandbyEndMillis = clock.getMonotonicMillis() + TimeBase.TAKEOVER_BOUND_MILLIS;
     standbyRole = null;
     previousCommits = commits;
     brokenStandbyIds.clear();
@@ -418,6 +420,10 @@ final class ShardMember {
     }
     if (nowMillis >= previousOwnerEndMillis) {
       resignPreviousOwner();
+    }
+    if (nowMillis >= previousStandbyEndMillis) {
+      // It holds a decoder with every track of the shard.
+      previousStandbyRole = null;
     }
   }
 
