@@ -42,3 +42,23 @@ had three stalls. All were at the partition, and ended 5.2 to 5.4 s after it, or
 
 **Worse with replica groups.** A lone radio now copies its log before its vote, and no longer during it. Seeds 2 and 3 of the simulated
 partition have 31 and 26 stalls of up to 9.4 s, against 4 and 1 of up to 6.6 s just before, so seed 2 is an expected failure too.
+
+**Two radios in each group.** Where the radios are the quorum, the second standby is now a radio. A partition then needs one phase of a vote and
+no copy. The figures are from simulated runs of seed 2 at full scale, with a partition of 20 s.
+
+| Second standby | Stalls over 5 s | Longest | Failed in the partition | Without faults: fast p50, p99; radio p99 |
+| --- | --- | --- | --- | --- |
+| A fast post | 44 | 15.2 s | 1.6% | 1.67, 2.38 s; 2.90 s |
+| A radio | 2 | 5.8 s | 0.07% | 1.44, 2.39 s; 2.90 s |
+
+The cost is after the return of the fast posts. In that short run, the radios' p99 outside the partition rose from 2.9 to 9.7 s, and the fast posts' from
+2.4 to 5.5 s. A radio's link also carries about 20 kbit/s more each way. Four further changes were needed, of which the table has only the first:
+
+- Radios share the roles evenly. One had seven shards to publish, and stalled them for 8.5 s.
+- A hub gets no role in the first place, which replaces the rule for takeovers.
+- The radio with the first ballot runs the vote, and leaves the verdict on another radio to the fast member for 1.5 s. A jammed radio had
+  replaced a healthy one, and `radiosAreJammedInAClusterOfMostlyRadios` took 8.3 s.
+- A queue of 400 ms makes a loss of 8% a jam, which lowered that test from 5.3 to 4.7 s. In `gray-failures` this took shards from a healthy
+  radio, so it applies only where the radios are the quorum.
+
+`RadioBrigadeTest` passes again with seed 2. Seed 7 still stalls one shard for 5.6 s, while the new streams fill the links.

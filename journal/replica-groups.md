@@ -12,7 +12,8 @@ once all hold it, and a post is named only once it holds the log. Any member can
   candidate has synced them. It was model-checked first. The gate must stay closed after a proposal (`-DOPEN_AFTER_PROPOSAL`).
 - **One member runs the vote.** Three members that all propose defeat each other's ballots. With delegation, and with the voters
   telling the members what they accept, a loss during a move between geostationary posts stalls for 4.9 s instead of 7.7 s.
-- **A second standby is never a radio,** nor a post that takes compacted streams. Each save would wait for it.
+- **A second standby is no radio,** nor a post that takes compacted streams, because each save would wait for it. The exception is
+  [a quorum of radios](bug-radio-majority-stalls.md).
 - **Restarted members** need two disks that ran in the epoch, or the answers of all members, or a clean stop. That is stricter than
   any two answers, because an empty disk says nothing.
 - **A forced recovery names standbys without the log.** It promises no earlier update, and a survivor repeats it.
@@ -75,10 +76,9 @@ safeguard hides each: a notice after the next grant, and a lower log that replac
 | Change | Tests |
 | --- | --- |
 | Deleted with their classes | `LogSearchTest`, `LongLineageTest`, `SnapshotReferenceTest`, `ShardMemberTest`, `SnapshotBackpressureTest`. `RestartedLogsTest`, `GrantTest` and `ShardSenderTest` cover the successors. |
-| Run with `standby_count = 1`, because their script needs the loss of a whole group or names one standby | All or some of `ClusterChangesTest`, `ControlTrafficTest`, `CopiedDisksTest`, `DegradedOwnerTest`, `DuplicateProcessTest`, `FencedResultsTest`, `ForcedRosterTest`, `FullDiskStartTest`, `HazardousExecutionsTest`, `LagLimitTest`, `LostStandbyTailTest`, `OutdatedRosterTest`, `RestartWithoutPartnerTest`, `RestorationTest`, `RetainedDropTest`, `ReturningPostTest`, `SmallClusterTest`, `SoleVoterTest`, `StalledVoterTest`, `StandbyLossTest`, `StoredPictureLagTest`, `WrongClocksTest` |
+| Run with `standby_count = 1`, because their script needs the loss of a whole group or names one standby | All or some of `ClusterChangesTest`, `ControlTrafficTest`, `CopiedDisksTest`, `DegradedOwnerTest`, `DuplicateProcessTest`, `FencedResultsTest`, `ForcedRosterTest`, `FullDiskStartTest`, `HazardousExecutionsTest`, `LagLimitTest`, `LostStandbyTailTest`, `OutdatedRosterTest`, `RestartWithoutPartnerTest`, `RestorationTest`, `RetainedDropTest`, `ReturningPostTest`, `SmallClusterTest`, `SoleVoterTest`, `StalledVoterTest`, `StandbyLagTest`, `StandbyLossTest`, `StoredPictureLagTest`, `WrongClocksTest` |
 | Expect another successor, epoch or transfer | `ClusterChangesTest`, `ControlTrafficTest`, `DegradedLinksTest`, `HazardousExecutionsTest`, `PeerInputTest`, `ConversionTest`, `ReconfigurationTest` (was `SuccessionTest`), `RelayFailureTest`, `SealNoticeTest`, `ShardTransferTest`, `SlowMemberTest`, `StandbyLagTest`, `TakeoverTimeTest` |
 | Keep their bound with `standby_count = 1`, and have a wider one with 2 | `DegradedLinksTest` (lag 10 and 12 s), `LagLimitTest` (10 and 15 s), `LogReplicationLoadTest` (85 and 90% of the uplink), `PlacementTest` (settled in 40 and 60 s; byte ratio 2.0 and 2.5), `RadioPartitionTest` (grants known in 3.5 and 5 s) |
-| Now expected to fail, so regressions | The stalls of `RadioBrigadeTest.partitionViolatesNoPromise...` |
 | No longer expected to fail | The tests of `crash-without-partner`, `pair-cut-off-together`, `gray-failure-takeover`, `post-lost-during-move` and `unpublished-updates` |
 
 ## At full scale

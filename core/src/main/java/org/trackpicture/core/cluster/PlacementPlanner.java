@@ -132,10 +132,7 @@ public final class PlacementPlanner {
     updatePlan(present);
     List<Candidate> posts = new ArrayList<>(present.posts());
     localPost.getPeerIds().stream()
-        .filter(
-            peerId ->
-                posts.get(peerId).keepsRoles()
-                    && hasMissedHeartbeats(peerId))
+        .filter(peerId -> posts.get(peerId).keepsRoles() && hasMissedHeartbeats(peerId))
         .forEach(peerId -> posts.set(peerId, posts.get(peerId).withHealth(Health.CATCHING_UP)));
     localPost.getPeerIds().stream()
         .filter(

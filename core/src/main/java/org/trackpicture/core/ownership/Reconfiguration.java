@@ -152,7 +152,8 @@ final class Reconfiguration {
         && partners.stream()
             .anyMatch(
                 other ->
-                    !membership.isRadio(other.postId()) && verdicts.get(other) == Verdict.HEALTHY)) {
+                    !membership.isRadio(other.postId())
+                        && verdicts.get(other) == Verdict.HEALTHY)) {
       verdicts.replaceAll(
           (other, verdict) -> partnerMonitor.isNewlySuspected(other) ? Verdict.SUSPECT : verdict);
     }
