@@ -1,6 +1,6 @@
 # Valid reports fail while a lost post is replaced
 
-K71 and K73. Found by the project's own fault tests. Fixed for a lost first standby; the rest is a limit.
+K71 and K73. Found by the project's own fault tests. Partly fixed.
 
 **How it shows.** A busy shard fails 15% of its reports in the 8 s after its standby is lost. The loss of one post with little
 delay interrupts 31% of all reports for 1.7 to 3.6 s.
@@ -22,7 +22,7 @@ to 8, but leaves the server 0.1 s of the 5 s within which it must answer. Both w
 **Fix.** Two changes of [replica groups](replica-groups.md#shorter-stalls) lowered the failed reports from 1,683 (measured with the first) to 5: what the
 remaining members hold is saved with the grant, and the member that holds the highest ballot runs the vote.
 
-**Limit.** The five belong to shards whose owner or second standby was the lost post. Only one member can own a ballot that needs no prepare phase. [Guarantees](../docs/guarantees.md#what-does-not-hold) has the arithmetic.
+**Still open.** The five belong to shards whose owner or second standby was the lost post. Only one member can own a ballot that needs no prepare phase. [Guarantees](../docs/guarantees.md#what-does-not-hold) has the arithmetic.
 
-**Test.** `ResultLimitTest.busyShardRefusesNoReportWhileItsStandbyIsReplaced` now requires that no report is refused, and that none fails
-in any other shard.
+**Test.** `ResultLimitTest.noReportFailsWhileALostPostIsReplaced` has the original assertion, and is an expected failure.
+`busyShardRefusesNoReportWhileItsStandbyIsReplaced` covers what is fixed.
