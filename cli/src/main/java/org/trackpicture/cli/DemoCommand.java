@@ -5,13 +5,16 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.cluster.ClusterDescriptor;
 import org.trackpicture.lab.cluster.Fault;
 import org.trackpicture.lab.cluster.FileTrees;
 import org.trackpicture.lab.cluster.Lab;
+import org.trackpicture.lab.cluster.LabBuilds;
 import org.trackpicture.lab.cluster.LabSpec;
 import org.trackpicture.lab.load.LoadPost;
 import org.trackpicture.lab.load.LoadSettings;
@@ -48,6 +51,11 @@ final class DemoCommand implements Callable<Integer> {
           "Keep the logs and data here. Default: a temporary directory that is deleted at exit.")
   private @Nullable Path keptDirectory;
 
+  @Option(
+      names = "--federated",
+      description = "Also start a second cluster, and exchange the air tracks with it.")
+  private boolean isFederated;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (trackCount < MIN_TRACK_COUNT || trackCount > MAX_TRACK_COUNT) {
@@ -60,12 +68,15 @@ final class DemoCommand implements Callable<Integer> {
             : Files.createTempDirectory("trackpicture-demo-");
     Path silenceFile = directory.resolve("silenced");
     LabSpec spec = LabSpec.createLoopback(POST_COUNT);
-    System.out.println("Starting " + POST_COUNT + " posts in " + directory + " ...");
+    System.out.println(
+        "Starting " + (isFederated ? 2 : 1) * POST_COUNT + " posts in " + directory + " ...");
     Lab lab =
-        Lab.startLab(
+        Lab.startClusters(
             directory,
             spec,
-            "demo_silence_file = " + TomlTable.formatValue(silenceFile.toString()) + "\n");
+            "demo_silence_file = " + TomlTable.formatValue(silenceFile.toString()) + "\n",
+            LabBuilds.THIS_BUILD,
+            isFederated ? 2 : 1);
     Thread labStopHook = lab.addStopHook();
     Files.deleteIfExists(silenceFile);
 
@@ -77,11 +88,26 @@ final class DemoCommand implements Callable<Integer> {
             cluster,
             LoadSettings.create(
                 FEED_SEED, posts, trackCount, trackCount * REPORTS_PER_TRACK_PER_SECOND));
+    List<DemoFeed> feeds = new ArrayList<>(List.of(feed));
+    if (isFederated) {
+      lab.federateClusters(0, 1, Map.of("domain", "air"));
+      feeds.add(
+          new DemoFeed(
+              lab.selectCluster(1).getDescriptor(),
+              LoadSettings.create(
+                  FEED_SEED + 1, posts, trackCount, trackCount * REPORTS_PER_TRACK_PER_SECOND)));
+    }
     Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> stopDemo(feed, lab, directory), "demo-stop"));
+        .addShutdownHook(new Thread(() -> stopDemo(feeds, lab, directory), "demo-stop"));
     Runtime.getRuntime().removeShutdownHook(labStopHook);
     String silencedPost = cluster.posts().get(0).name();
     System.out.printf("%nConsole: %s/#token=%s%n%n", cluster.posts().get(1).url(), cluster.token());
+    if (isFederated) {
+      ClusterDescriptor second = lab.selectCluster(1).getDescriptor();
+      System.out.printf(
+          "Second cluster's console: %s/#token=%s%n%n",
+          second.posts().get(1).url(), second.token());
+    }
     System.out.println("Status:  trackpicture status --cluster " + directory);
     System.out.println(
         "To watch a takeover, silence "
@@ -108,13 +134,13 @@ final class DemoCommand implements Callable<Integer> {
                         + " s; its standbys take over."
                     : " is back; it catches up and regains its home shards."));
       }
-      feed.submitDueReports();
+      feeds.forEach(DemoFeed::submitDueReports);
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
   }
 
-  private void stopDemo(DemoFeed feed, Lab lab, Path directory) {
-    feed.ignoreFailures();
+  private void stopDemo(List<DemoFeed> feeds, Lab lab, Path directory) {
+    feeds.forEach(DemoFeed::ignoreFailures);
     try {
       lab.stopLab();
       if (keptDirectory == null) {

@@ -3,7 +3,11 @@ package org.trackpicture.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.trackpicture.lab.agent.FederatedWorkloads;
+import org.trackpicture.lab.cluster.LabBuilds;
+import org.trackpicture.lab.cluster.LabException;
 import org.trackpicture.lab.report.RunResult;
+import org.trackpicture.lab.run.FederatedRunner;
 import org.trackpicture.lab.run.ScenarioRunner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +26,13 @@ final class LabRunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    FederatedWorkloads federated = workloadOptions.createFederatedWorkloads();
+    if (federated != null) {
+      if (!buildOption.openBuilds().equals(LabBuilds.THIS_BUILD)) {
+        throw new LabException("a scenario with several clusters runs only this build");
+      }
+      return FederatedRunner.runScenario(federated, output.directory, System.out::println) ? 1 : 0;
+    }
     return printResult(
         new ScenarioRunner(workloadOptions.createWorkload(), output.directory, System.out::println)
             .runScenario(buildOption.openBuilds()),

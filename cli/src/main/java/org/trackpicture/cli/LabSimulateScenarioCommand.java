@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
+import org.trackpicture.lab.agent.FederatedWorkloads;
 import org.trackpicture.lab.agent.Workload;
 import org.trackpicture.lab.report.RunResult;
+import org.trackpicture.lab.simulator.FederatedScenarioSimulation;
 import org.trackpicture.lab.simulator.ScenarioSimulation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,6 +47,17 @@ final class LabSimulateScenarioCommand implements Callable<Integer> {
     if (Double.isNaN(coresPerPost) || coresPerPost <= 0) {
       throw new ParameterException(
           spec.commandLine(), "--cores " + coresPerPost + " must be above 0");
+    }
+    FederatedWorkloads federated = workloadOptions.createFederatedWorkloads();
+    if (federated != null) {
+      return new ForkJoinPool(threadCount)
+              .submit(
+                  () ->
+                      FederatedScenarioSimulation.runScenario(
+                          federated, coresPerPost, output.directory, System.out::println))
+              .join()
+          ? 1
+          : 0;
     }
     Workload workload = workloadOptions.createWorkload();
     Files.createDirectories(output.directory);

@@ -2,9 +2,13 @@ package org.trackpicture.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.lab.agent.FederatedWorkloads;
 import org.trackpicture.lab.agent.Workload;
 import org.trackpicture.lab.cluster.LabException;
+import org.trackpicture.lab.scenario.FederationSettings;
 import org.trackpicture.lab.scenario.Scenario;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -52,11 +56,33 @@ public final class LabWorkloadOptions {
   @Option(names = "--no-faults", description = "Inject none of the scenario's faults.")
   boolean omitsFaults;
 
+  /** Returns null for a scenario of one cluster. */
+  @Nullable FederatedWorkloads createFederatedWorkloads() throws IOException {
+    FederationSettings settings = FederationSettings.loadFile(scenarioFile);
+    if (settings == null) {
+      return null;
+    }
+    List<Workload> loads = new ArrayList<>(List.of(createWorkload(seed)));
+    while (loads.size() < settings.clusterCount()) {
+      loads.add(createWorkload(loads.get(0).scenario().getSeed() + 1000L * loads.size()));
+    }
+    return FederatedWorkloads.create(omitsFaults ? settings.withoutSeparation() : settings, loads);
+  }
+
   public Workload createWorkload() throws IOException {
+    if (FederationSettings.loadFile(scenarioFile) != null) {
+      throw new LabException(
+          scenarioFile
+              + " has several clusters, which only `lab run` and `lab simulate-scenario` start");
+    }
+    return createWorkload(seed);
+  }
+
+  private Workload createWorkload(@Nullable Long clusterSeed) throws IOException {
     if (Double.isNaN(scale) || scale <= 0 || scale > MAX_SCALE) {
       throw new LabException("--scale " + scale + " must be above 0 and at most " + MAX_SCALE);
     }
-    Scenario scenario = Scenario.loadFile(scenarioFile, seed).scaleBy(scale);
+    Scenario scenario = Scenario.loadFile(scenarioFile, clusterSeed).scaleBy(scale);
     scenario = omitsFaults ? scenario.withoutFaults() : scenario;
     Workload workload =
         traceFile == null

@@ -174,6 +174,10 @@ public final class Agent implements Closeable {
     return roles;
   }
 
+  public Recorder getRecorder() {
+    return recorder;
+  }
+
   public HistoryWriter getWriter() {
     return recorder.writer;
   }

@@ -242,6 +242,8 @@ public final class ConsolePicture {
     }
     if (entry.historyIndex >= 0) {
       recordUpdate(entry, version, input, offset);
+    } else if (log != null) {
+      recorder.onUnsampledUpdate(info.postIndex(), entry.track.id, observedAtMillis, nowMillis);
     }
     entry.latitude = latitude;
     entry.longitude = longitude;

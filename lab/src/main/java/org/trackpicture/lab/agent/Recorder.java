@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.lab.history.Event;
@@ -15,12 +16,20 @@ import org.trackpicture.lab.history.HistoryHeader;
 import org.trackpicture.lab.history.HistoryWriter;
 import org.trackpicture.lab.history.Outcome;
 import org.trackpicture.lab.history.Submission;
+import org.trackpicture.lab.load.Border;
 
 /**
  * Shared by an agent's sensors and consoles: the history, and what is known of each track.
  * Thread-safe.
  */
 public final class Recorder {
+  /**
+   * Gets each update of a {@link Border}'s track at a measured console. Times are since the start.
+   */
+  public interface BorderListener {
+    void onShown(int postIndex, String trackId, long observedMillis, int shownMillis);
+  }
+
   public final HistoryHeader.Run run;
   public final HistoryWriter writer;
   final RecentValues recentValues = new RecentValues();
@@ -30,10 +39,26 @@ public final class Recorder {
   private final Map<String, String> primaryIdsByAlias = new ConcurrentHashMap<>();
   private final long[] resultCounts = new long[Outcome.values().length];
 
+  private volatile @Nullable BorderListener borderListener;
+
   public Recorder(HistoryHeader.Run run, HistoryWriter writer) {
     this.run = run;
     this.writer = writer;
     run.lab().getPostNames().forEach(name -> postIndexByName.put(name, postIndexByName.size()));
+  }
+
+  /** The history then omits the tracks of the borders, which another cluster reports too. */
+  public void setBorderListener(BorderListener listener) {
+    borderListener = listener;
+  }
+
+  /** Takes a measured console's update of a track that the history omits. */
+  public void onUnsampledUpdate(
+      int postIndex, String trackId, long observedAtMillis, int nowMillis) {
+    BorderListener listener = borderListener;
+    if (listener != null && trackId.contains(Border.ID_PART)) {
+      listener.onShown(postIndex, trackId, observedAtMillis - run.startMillis(), nowMillis);
+    }
   }
 
   public void addSubmission(String trackId, Submission submission) {
@@ -117,6 +142,7 @@ public final class Recorder {
   }
 
   private boolean isSampled(String trackId) {
-    return Math.floorMod(Hashes.combineHashes(1, trackId.hashCode()), run.sampling()) == 0;
+    return Math.floorMod(Hashes.combineHashes(1, trackId.hashCode()), run.sampling()) == 0
+        && (borderListener == null || !trackId.contains(Border.ID_PART));
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,17 @@ import org.trackpicture.lab.scenario.Scenario;
  *
  * @param traceFile null for the scenario's synthetic load
  * @param reportsPerSecond the mean rate over all posts
+ * @param borderLoads the endless reports in a federated cluster's borders, each in order of time
  */
-public record Workload(Scenario scenario, @Nullable Path traceFile, double reportsPerSecond) {
+public record Workload(
+    Scenario scenario,
+    @Nullable Path traceFile,
+    double reportsPerSecond,
+    List<Supplier<Stream<LoadReport>>> borderLoads) {
+  public Workload(Scenario scenario, @Nullable Path traceFile, double reportsPerSecond) {
+    this(scenario, traceFile, reportsPerSecond, List.of());
+  }
+
   public static Workload createSynthetic(Scenario scenario) {
     return new Workload(scenario, null, scenario.load().reportsPerSecond());
   }
@@ -52,7 +62,7 @@ public record Workload(Scenario scenario, @Nullable Path traceFile, double repor
   }
 
   public Workload withScenario(Scenario newScenario) {
-    return new Workload(newScenario, traceFile, reportsPerSecond);
+    return new Workload(newScenario, traceFile, reportsPerSecond, borderLoads);
   }
 
   /** Returns whether the sensors send a report that is in doubt again. */
@@ -61,7 +71,7 @@ public record Workload(Scenario scenario, @Nullable Path traceFile, double repor
   }
 
   public List<ConsolePlanner.Plan> planConsoles() throws IOException {
-    try (Stream<LoadReport> reports = openReports(postIndex -> true)) {
+    try (Stream<LoadReport> reports = openOwnReports(postIndex -> true)) {
       return ConsolePlanner.planConsoles(scenario, reports.iterator());
     }
   }
@@ -89,6 +99,30 @@ public record Workload(Scenario scenario, @Nullable Path traceFile, double repor
    * trace's tracks.
    */
   public Stream<LoadReport> openReports(IntPredicate postFilter) throws IOException {
+    Stream<LoadReport> reports = openOwnReports(postFilter);
+    for (Supplier<Stream<LoadReport>> border : borderLoads) {
+      reports =
+          mergeReports(
+              reports.iterator(),
+              border.get().filter(report -> postFilter.test(report.postIndex())).iterator());
+    }
+    return reports;
+  }
+
+  /** Both inputs are endless. */
+  private static Stream<LoadReport> mergeReports(
+      Iterator<LoadReport> first, Iterator<LoadReport> second) {
+    LoadReport[] heads = {first.next(), second.next()};
+    return Stream.generate(
+        () -> {
+          int index = heads[0].submitMillis() <= heads[1].submitMillis() ? 0 : 1;
+          LoadReport report = heads[index];
+          heads[index] = (index == 0 ? first : second).next();
+          return report;
+        });
+  }
+
+  private Stream<LoadReport> openOwnReports(IntPredicate postFilter) throws IOException {
     if (traceFile == null) {
       // A brigade load's tracks appear during the first half of the warm-up.
       long rampMillis = scenario.load().mix() == LoadMix.BRIGADE ? scenario.warmupMillis() / 2 : 0;

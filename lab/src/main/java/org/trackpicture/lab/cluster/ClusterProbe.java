@@ -62,17 +62,21 @@ public final class ClusterProbe {
 
   /** Sends an administrator's command to the first post. Returns the failure, if it has one. */
   Optional<String> executeAdminCommand(String name) {
+    return executeAdminCommand(name, "{}");
+  }
+
+  Optional<String> executeAdminCommand(String name, String body) {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(cluster.posts().get(0).url() + "/v1/admin/" + name))
             .header("Authorization", "Bearer " + cluster.token())
             .header("Content-Type", "application/json")
-            .POST(HttpRequest.BodyPublishers.ofString("{}"))
+            .POST(HttpRequest.BodyPublishers.ofString(body))
             .timeout(COMMAND_TIMEOUT)
             .build();
     return client
         .sendAsync(request, HttpResponse.BodyHandlers.ofString())
         .thenApply(
-            response -> Optional.of(response.body()).filter(body -> response.statusCode() != 200))
+            response -> Optional.of(response.body()).filter(answer -> response.statusCode() != 200))
         .exceptionally(failure -> Optional.of(failure.toString()))
         .join();
   }

@@ -16,7 +16,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.lab.scenario.FederationSettings;
+import org.trackpicture.server.config.ClusterFile;
+import org.trackpicture.server.config.FederationFile;
 
 /**
  * A cluster of post processes on this machine. All its state is in its directory, so any process
@@ -36,9 +40,11 @@ public final class Lab {
       @JsonProperty("slot") @Nullable NetworkLease lease,
       @Nullable DelayLine delayLine,
       NetworkState network,
-      LabBuilds builds) {
-    /** The state of an earlier release has no builds. */
+      LabBuilds builds,
+      int clusterCount) {
+    /** The state of an earlier release has no builds, and one cluster. */
     State {
+      clusterCount = Math.max(1, clusterCount);
       builds = Objects.requireNonNullElse(builds, LabBuilds.THIS_BUILD);
     }
   }
@@ -48,11 +54,19 @@ public final class Lab {
   }
 
   private final Path directory;
+  private final int clusterIndex;
+  private final Object lock;
   private State state;
 
   private Lab(Path directory, State state) {
+    this(directory, state, 0, new Object());
+  }
+
+  private Lab(Path directory, State state, int clusterIndex, Object lock) {
     this.directory = directory;
     this.state = state;
+    this.clusterIndex = clusterIndex;
+    this.lock = lock;
   }
 
   /** Starts every post and returns when all are ready. A failure or Ctrl-C removes the lab. */
@@ -67,6 +81,16 @@ public final class Lab {
 
   public static Lab startLab(Path directory, LabSpec spec, String extraConfig, LabBuilds builds)
       throws IOException {
+    return startClusters(directory, spec, extraConfig, builds, 1);
+  }
+
+  /**
+   * Starts {@code clusterCount} clusters like {@code spec} on one network, and returns the first.
+   * Each further one has a subdirectory with its name.
+   */
+  public static Lab startClusters(
+      Path directory, LabSpec spec, String extraConfig, LabBuilds builds, int clusterCount)
+      throws IOException {
     if (spec.hasLinks()) {
       Prerequisites.requireNamespaces();
     }
@@ -74,11 +98,20 @@ public final class Lab {
         new Lab(
             Files.createDirectories(directory).toRealPath(),
             new State(
-                STATE_FORMAT_VERSION, spec, false, null, null, NetworkState.create(spec), builds));
+                STATE_FORMAT_VERSION,
+                spec,
+                false,
+                null,
+                null,
+                NetworkState.create(spec.repeatPosts(clusterCount)),
+                builds,
+                clusterCount));
     Thread shutdownHook = lab.addStopHook();
     try {
       lab.runLocked(() -> lab.createLab(extraConfig));
-      lab.waitUntilReady();
+      for (Lab cluster : lab.getClusters()) {
+        cluster.waitUntilReady();
+      }
       return lab;
     } catch (IOException | RuntimeException failure) {
       lab.stopLab();
@@ -99,13 +132,86 @@ public final class Lab {
     return new Lab(directory.toRealPath(), readState(directory));
   }
 
+  /** Returns this lab with the post names and the descriptor of another of its clusters. */
+  public Lab selectCluster(int index) {
+    return new Lab(directory, state, Objects.checkIndex(index, state.clusterCount()), lock);
+  }
+
+  private List<Lab> getClusters() {
+    return IntStream.range(0, state.clusterCount()).mapToObj(this::selectCluster).toList();
+  }
+
+  public Path getClusterDirectory() {
+    return clusterIndex == 0
+        ? directory
+        : directory.resolve(FederationSettings.getClusterName(clusterIndex));
+  }
+
+  /** Makes two clusters export the tracks that pass {@code filter} to each other. */
+  public void federateClusters(int firstIndex, int secondIndex, Map<String, String> filter)
+      throws IOException {
+    selectCluster(firstIndex).addFederate(selectCluster(secondIndex), filter);
+    selectCluster(secondIndex).addFederate(selectCluster(firstIndex), filter);
+  }
+
+  private void addFederate(Lab remote, Map<String, String> filter) throws IOException {
+    Map<String, Object> request = writeFederationFile().createRequest(remote.writeFederationFile());
+    request.put("export", filter);
+    Optional<String> failure =
+        new ClusterProbe(getDescriptor())
+            .executeAdminCommand("federate", LabJson.formatValue(request));
+    if (failure.isPresent()) {
+      throw new LabException("federate failed: " + failure.get());
+    }
+  }
+
+  private FederationFile writeFederationFile() throws IOException {
+    Path configDirectory = getClusterDirectory().resolve("config");
+    FederationFile file =
+        FederationFile.create(
+            ClusterFile.loadFile(configDirectory.resolve(ClusterFile.FILE_NAME)),
+            FederationSettings.getClusterName(clusterIndex),
+            List.of(),
+            List.of());
+    file.writeFile(configDirectory);
+    return file;
+  }
+
+  /** Drops or passes all frames between different clusters. */
+  public void setSeparated(boolean isSeparated) throws IOException {
+    List<List<String>> groups =
+        getClusters().stream()
+            .map(cluster -> getSpec().getPostNames().stream().map(cluster::getNetworkName).toList())
+            .toList();
+    runLocked(
+        () -> {
+          state = readState(directory);
+          applyNetworkFault(
+              new Fault(
+                  isSeparated ? Fault.Action.CUT : Fault.Action.END_CUT,
+                  groups,
+                  false,
+                  0,
+                  null,
+                  null));
+        });
+  }
+
+  private LabSpec getNetworkSpec() {
+    return getSpec().repeatPosts(state.clusterCount());
+  }
+
+  private String getNetworkName(String postName) {
+    return LabSpec.getRepeatedName(postName, clusterIndex);
+  }
+
   public LabSpec getSpec() {
     return state.spec();
   }
 
   public ClusterDescriptor getDescriptor() throws IOException {
     return LabJson.readFile(
-        directory.resolve(ClusterDescriptor.FILE_NAME), ClusterDescriptor.class);
+        getClusterDirectory().resolve(ClusterDescriptor.FILE_NAME), ClusterDescriptor.class);
   }
 
   /** Returns the file that starts with the post's process id. It is absent after a kill. */
@@ -138,7 +244,7 @@ public final class Lab {
             throw new LabException("the lab in " + directory + " is down");
           }
           if (resolved.action().needsLinks()) {
-            applyNetworkFault(resolved);
+            applyNetworkFault(resolved.mapPosts(name -> List.of(getNetworkName(name))));
           } else if (resolved.action() == Fault.Action.FINALIZE_UPGRADE) {
             finalizeUpgrade();
           } else {
@@ -154,7 +260,10 @@ public final class Lab {
           if (!state.running()) {
             return;
           }
-          PostProcess.killAll(getProcesses(getSpec().getPostNames()));
+          PostProcess.killAll(
+              getClusters().stream()
+                  .flatMap(cluster -> cluster.getProcesses(getSpec().getPostNames()).stream())
+                  .toList());
           NetworkLease lease = state.lease();
           if (lease != null && lease.isOwnedBy(directory)) {
             NamespaceNetwork.deleteNetwork(lease);
@@ -196,11 +305,22 @@ public final class Lab {
     if (lease != null) {
       writeState(true, lease, NamespaceNetwork.create(lease, state.network()).delayLine());
     }
+    for (Lab cluster : getClusters()) {
+      cluster.startPosts(extraConfig);
+    }
+  }
+
+  private void startPosts(String extraConfig) throws IOException {
     List<PostProcess> processes = getProcesses(getSpec().getPostNames());
     LabJson.writePrivate(
-        directory.resolve(ClusterDescriptor.FILE_NAME),
+        Files.createDirectories(getClusterDirectory()).resolve(ClusterDescriptor.FILE_NAME),
         new LabConfigurator(new LoopbackPorts(directory), state.builds().initial())
-            .configureCluster(getSpec(), lease, processes, directory.resolve("config")));
+            .configureCluster(
+                getSpec(),
+                state.lease(),
+                clusterIndex * processes.size(),
+                processes,
+                getClusterDirectory().resolve("config")));
     for (PostProcess process : processes) {
       Files.writeString(process.configFile(), extraConfig, StandardOpenOption.APPEND);
       process.startProcess();
@@ -217,7 +337,11 @@ public final class Lab {
               + directory
               + "'");
     }
-    for (String name : List.of("config", "posts", ClusterDescriptor.FILE_NAME)) {
+    List<String> names = new ArrayList<>(List.of("config", "posts", ClusterDescriptor.FILE_NAME));
+    IntStream.range(1, state.clusterCount())
+        .mapToObj(FederationSettings::getClusterName)
+        .forEach(names::add);
+    for (String name : names) {
       if (!hasEarlierLab && Files.exists(directory.resolve(name))) {
         throw new LabException(
             directory.resolve(name) + " exists and is not part of a lab; choose another directory");
@@ -290,11 +414,11 @@ public final class Lab {
     NetworkLease lease = state.lease();
     DelayLine delayLine = state.delayLine();
     if (lease != null && delayLine != null) {
-      state.network().applyFault(fault, getSpec());
+      state.network().applyFault(fault, getNetworkSpec());
       new NamespaceNetwork(lease, delayLine)
           .applyChange(
               fault.action(),
-              fault.getPosts().stream().map(getSpec()::getPostIndex).toList(),
+              fault.getPosts().stream().map(getNetworkSpec()::getPostIndex).toList(),
               state.network());
       writeState(true, lease, delayLine);
     }
@@ -339,10 +463,12 @@ public final class Lab {
     NetworkLease lease = state.lease();
     return new PostProcess(
         postName,
-        directory.resolve("posts").resolve(postName),
-        directory.resolve("config/posts").resolve(postName).resolve("post.toml"),
-        lease == null ? null : lease.getPostNamespace(getSpec().getPostIndex(postName)),
-        getSpec(),
+        getClusterDirectory().resolve("posts").resolve(postName),
+        getClusterDirectory().resolve("config/posts").resolve(postName).resolve("post.toml"),
+        lease == null
+            ? null
+            : lease.getPostNamespace(getNetworkSpec().getPostIndex(getNetworkName(postName))),
+        getNetworkSpec(),
         state.builds());
   }
 
@@ -370,19 +496,22 @@ public final class Lab {
             lease,
             delayLine,
             state.network(),
-            state.builds());
+            state.builds(),
+            state.clusterCount());
     LabJson.writePrivate(directory.resolve(STATE_FILE_NAME), state);
   }
 
-  private synchronized void runLocked(Change change) throws IOException {
-    if (!Files.isDirectory(directory) && !state.running()) {
-      return;
-    }
-    try (FileChannel lockFile =
-        FileChannel.open(
-            directory.resolve("lab.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      lockFile.lock();
-      change.apply();
+  private void runLocked(Change change) throws IOException {
+    synchronized (lock) {
+      if (!Files.isDirectory(directory) && !state.running()) {
+        return;
+      }
+      try (FileChannel lockFile =
+          FileChannel.open(
+              directory.resolve("lab.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        lockFile.lock();
+        change.apply();
+      }
     }
   }
 }

@@ -29,9 +29,16 @@ final class LabConfigurator {
     this.loopbackPorts = loopbackPorts;
   }
 
-  /** Returns what a client needs. {@code lease} is null on loopback. */
+  /**
+   * Returns what a client needs. {@code lease} is null on loopback. {@code firstNumber} is the
+   * first post's index in the network.
+   */
   ClusterDescriptor configureCluster(
-      LabSpec spec, @Nullable NetworkLease lease, List<PostProcess> processes, Path configDirectory)
+      LabSpec spec,
+      @Nullable NetworkLease lease,
+      int firstNumber,
+      List<PostProcess> processes,
+      Path configDirectory)
       throws IOException {
     List<PostSpec> postSpecs = new ArrayList<>();
     List<ClusterDescriptor.Post> posts = new ArrayList<>();
@@ -40,11 +47,15 @@ final class LabConfigurator {
       String peerAddress =
           lease == null
               ? allocateLoopbackAddress()
-              : NetworkLease.getWanAddress(index, false) + ":" + PEER_PORT;
+              : NetworkLease.getWanAddress(firstNumber + index, false) + ":" + PEER_PORT;
       String httpAddress =
-          lease == null ? allocateLoopbackAddress() : lease.getLanAddress(index) + ":" + HTTP_PORT;
+          lease == null
+              ? allocateLoopbackAddress()
+              : lease.getLanAddress(firstNumber + index) + ":" + HTTP_PORT;
       String cotAddress =
-          lease == null ? allocateLoopbackAddress() : lease.getLanAddress(index) + ":" + COT_PORT;
+          lease == null
+              ? allocateLoopbackAddress()
+              : lease.getLanAddress(firstNumber + index) + ":" + COT_PORT;
       String dataDirectory = processes.get(index).getDataDirectory().toString();
       postSpecs.add(
           new PostSpec(
@@ -60,7 +71,8 @@ final class LabConfigurator {
               dataDirectory,
               List.of(),
               "",
-              post.createBackupBearers(NetworkLease.getBackupAddress(index) + ":" + BACKUP_PORT),
+              post.createBackupBearers(
+                  NetworkLease.getBackupAddress(firstNumber + index) + ":" + BACKUP_PORT),
               post.site()));
       posts.add(
           new ClusterDescriptor.Post(

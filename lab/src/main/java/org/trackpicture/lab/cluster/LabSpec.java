@@ -1,5 +1,6 @@
 package org.trackpicture.lab.cluster;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -51,6 +52,30 @@ public record LabSpec(
         ClusterSettings.DEFAULT_STANDBY_COUNT,
         false,
         false);
+  }
+
+  /** Returns the posts of {@code clusterCount} such clusters, with different names. */
+  LabSpec repeatPosts(int clusterCount) {
+    List<LabPost> repeated = new ArrayList<>();
+    for (int cluster = 0; cluster < clusterCount; cluster++) {
+      for (LabPost post : posts) {
+        repeated.add(
+            new LabPost(
+                getRepeatedName(post.name(), cluster),
+                post.link(),
+                post.failureDomain(),
+                post.preferredStandbys(),
+                post.voter(),
+                post.backupLink(),
+                post.site()));
+      }
+    }
+    return new LabSpec(
+        repeated, tls, precision, expiryMillis, standbyCount, autoMerge, adjustableClocks);
+  }
+
+  static String getRepeatedName(String postName, int cluster) {
+    return cluster == 0 ? postName : postName + "." + cluster;
   }
 
   public boolean hasLinks() {

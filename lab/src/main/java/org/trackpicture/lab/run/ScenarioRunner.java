@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.trackpicture.lab.agent.Agent;
 import org.trackpicture.lab.agent.AgentSettings;
 import org.trackpicture.lab.agent.PostSampler;
+import org.trackpicture.lab.agent.Recorder;
 import org.trackpicture.lab.agent.Workload;
 import org.trackpicture.lab.analysis.Analysis;
 import org.trackpicture.lab.cluster.Lab;
@@ -59,7 +60,7 @@ public final class ScenarioRunner {
       Files.deleteIfExists(outputDirectory.resolve("result.json"));
       Files.deleteIfExists(outputDirectory.resolve("report.html"));
       FaultDriver.limitProcessors(lab, scenario, scenario.lab().getPostNames());
-      recordHistory(lab, historyDirectory);
+      recordHistory(lab, historyDirectory, 0, recorder -> {});
     } finally {
       lab.stopLab();
       Lab.removeHook(stopHook);
@@ -72,7 +73,9 @@ public final class ScenarioRunner {
     return result;
   }
 
-  private void recordHistory(Lab lab, Path historyDirectory)
+  /** {@code startMillis} is as in {@link AgentSettings}. */
+  void recordHistory(
+      Lab lab, Path historyDirectory, long startMillis, Consumer<Recorder> onRecorder)
       throws IOException, InterruptedException {
     List<String> postNames = scenario.lab().getPostNames();
     Set<Integer> allPosts =
@@ -95,8 +98,9 @@ public final class ScenarioRunner {
                 allPosts,
                 allPosts,
                 samplers,
-                0,
+                startMillis,
                 historyDirectory))) {
+      onRecorder.accept(agent.getRecorder());
       progress.accept(
           "Running "
               + scenario.name()

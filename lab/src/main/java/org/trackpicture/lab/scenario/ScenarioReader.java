@@ -69,6 +69,7 @@ final class ScenarioReader {
             root.getInt("chaos_fault_count", 0, 10_000, 0),
             readTargets(),
             1);
+    FederationSettings.readFrom(root);
     root.rejectUnknownKeys();
     return scenario;
   }

@@ -2,6 +2,7 @@ package org.trackpicture.lab.simulator;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
@@ -11,6 +12,7 @@ import org.trackpicture.lab.cluster.LabException;
 import org.trackpicture.lab.cluster.LabPost;
 import org.trackpicture.lab.cluster.LabSpec;
 import org.trackpicture.lab.cluster.LinkProfile;
+import org.trackpicture.lab.scenario.FederationSettings;
 import org.trackpicture.lab.scenario.Scenario;
 import org.trackpicture.server.config.ClusterSpec;
 
@@ -26,6 +28,12 @@ final class ScenarioCluster {
 
   /** Returns when every post is ready. Invariants that keep the whole history are off. */
   static SimulatedCluster startCluster(Scenario scenario) {
+    return startCluster(scenario, null);
+  }
+
+  /** With a {@code federation}, the cluster becomes its next one. */
+  static SimulatedCluster startCluster(
+      Scenario scenario, @Nullable SimulatedFederation federation) {
     LabSpec lab = scenario.lab();
     List<LinkClass> links =
         lab.posts().stream()
@@ -53,7 +61,15 @@ final class ScenarioCluster {
                 .toList(),
             List.of());
     SimulatedCluster cluster =
-        new SimulatedCluster(layout, settings, roster, scenario.getSeed(), null);
+        federation == null
+            ? new SimulatedCluster(layout, settings, roster, scenario.getSeed(), null)
+            : federation.addCluster(
+                FederationSettings.getClusterName(federation.clusters.size()),
+                layout,
+                settings,
+                roster,
+                scenario.getSeed(),
+                null);
     for (Machine machine : cluster.getMachines()) {
       LinkProfile backupLink = lab.posts().get(machine.postId).backupLink();
       if (backupLink != null) machine.setBackupLinkClass(1, new LinkClass(backupLink));

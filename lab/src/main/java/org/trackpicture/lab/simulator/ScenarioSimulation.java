@@ -2,6 +2,8 @@ package org.trackpicture.lab.simulator;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -44,7 +46,7 @@ public final class ScenarioSimulation {
   private static final double MAX_RECORDED_REPORTS_PER_SECOND = 5_000;
 
   private final SimulatedCluster cluster;
-  private final Recorder recorder;
+  final Recorder recorder;
   private final SensorRouter router;
   private final RoleTable roles;
   private final SimulatedTransport transport;
@@ -52,7 +54,7 @@ public final class ScenarioSimulation {
   private final SimulatedConsoles consoles;
   private final Consumer<String> progress;
 
-  private ScenarioSimulation(
+  ScenarioSimulation(
       SimulatedCluster cluster, Workload workload, Path historyDirectory, Consumer<String> progress)
       throws IOException {
     this.cluster = cluster;
@@ -112,28 +114,62 @@ public final class ScenarioSimulation {
 
   private void recordHistory(Workload workload, double coresPerPost)
       throws IOException, InterruptedException {
-    try (HistoryWriter writer = recorder.writer;
+    try (HistoryWriter unused = recorder.writer;
         Stream<LoadReport> reports = workload.openReports(postIndex -> true)) {
-      startObservers();
-      if (recorder.run.lab().autoMerge()) new SimulatedAutoMerge(cluster).scanPictures();
-      scheduleNextFault(
-          new FaultSchedule(workload.scenario()),
-          new ScenarioFaults(
-              cluster,
-              recorder.run.lab(),
-              Math.min(coresPerPost, workload.scenario().coresPerPost())));
+      startObserversAndFaults(workload, coresPerPost);
       new LoadDriver(
               millis -> cluster.scheduler.runForMillis(Math.max(0, millis - getMillis())), sensors)
           .submitAll(reports.iterator(), 0, recorder.run.getLoadEndMillis());
-      cluster.scheduler.runUntil(
-          () -> !sensors.hasPendingReport(), STATUS_INTERVAL_MILLIS, Limits.CONVERGENCE_MILLIS);
-      cluster.scheduler.runForMillis(Limits.TAKEOVER_MILLIS);
-      cluster.scheduler.runUntil(
-          this::arePicturesEqual, STATUS_INTERVAL_MILLIS, Limits.CONVERGENCE_MILLIS);
-      consoles.flushLogs();
-      recorder.flushRecords(getMillis());
-      writer.addEndMarker(getMillis());
+      waitForFinalPictures();
+      endHistory();
     }
+  }
+
+  /** Starts a run whose caller advances the time, because other clusters share the scheduler. */
+  void scheduleRun(Workload workload, double coresPerPost) throws IOException {
+    startObserversAndFaults(workload, coresPerPost);
+    Iterator<LoadReport> reports = workload.openReports(postIndex -> true).iterator();
+    scheduleBatch(reports, reports.next());
+  }
+
+  private void scheduleBatch(Iterator<LoadReport> reports, LoadReport first) {
+    long endMillis =
+        (first.submitMillis() / Sensors.BATCH_INTERVAL_MILLIS + 1) * Sensors.BATCH_INTERVAL_MILLIS;
+    if (endMillis > recorder.run.getLoadEndMillis()) return;
+    cluster.scheduler.scheduleAfterMillis(
+        endMillis - getMillis(),
+        () -> {
+          List<LoadReport> batch = new ArrayList<>();
+          LoadReport next = first;
+          for (; next.submitMillis() < endMillis; next = reports.next()) batch.add(next);
+          sensors.submitReports(batch);
+          scheduleBatch(reports, next);
+        });
+  }
+
+  private void startObserversAndFaults(Workload workload, double coresPerPost) {
+    startObservers();
+    if (recorder.run.lab().autoMerge()) new SimulatedAutoMerge(cluster).scanPictures();
+    scheduleNextFault(
+        new FaultSchedule(workload.scenario()),
+        new ScenarioFaults(
+            cluster,
+            recorder.run.lab(),
+            Math.min(coresPerPost, workload.scenario().coresPerPost())));
+  }
+
+  void waitForFinalPictures() {
+    cluster.scheduler.runUntil(
+        () -> !sensors.hasPendingReport(), STATUS_INTERVAL_MILLIS, Limits.CONVERGENCE_MILLIS);
+    cluster.scheduler.runForMillis(Limits.TAKEOVER_MILLIS);
+    cluster.scheduler.runUntil(
+        this::arePicturesEqual, STATUS_INTERVAL_MILLIS, Limits.CONVERGENCE_MILLIS);
+  }
+
+  void endHistory() {
+    consoles.flushLogs();
+    recorder.flushRecords(getMillis());
+    recorder.writer.addEndMarker(getMillis());
   }
 
   private int getMillis() {

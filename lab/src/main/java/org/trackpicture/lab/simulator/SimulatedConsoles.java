@@ -77,8 +77,16 @@ final class SimulatedConsoles implements Invariant {
   @Override
   public void onShown(SimulatedProcess process, @Nullable TrackState previous, TrackState track) {
     int trackIndex = recorder.getHistoryIndex(track.id());
-    if (trackIndex < 0) return;
     int postIndex = process.machine.postId;
+    if (trackIndex < 0) {
+      if (!track.dropped() && consolesByPost.containsKey(postIndex))
+        recorder.onUnsampledUpdate(
+            postIndex,
+            track.id(),
+            recorder.run.lab().precision().toMillis(track.observation().time()),
+            clock.getAsInt());
+      return;
+    }
     long valueHash = Hashes.combineHashes(track.version(), track.dropped() ? 0 : track.hashCode());
     if (recorder.claimValue(trackIndex, track.version(), valueHash))
       recorder.writer.addUpdate(trackIndex, describeUpdate(track, postIndex));
