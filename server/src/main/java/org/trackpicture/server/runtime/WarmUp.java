@@ -1,6 +1,7 @@
 package org.trackpicture.server.runtime;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -129,13 +130,26 @@ final class WarmUp implements AutoCloseable {
         () -> {
           try {
             stepCount.complete(
-                runServers(directory, count -> threads.hasFailed || isOver.test(count)));
+                runServersOnFreePorts(directory, count -> threads.hasFailed || isOver.test(count)));
           } catch (IOException | InterruptedException | RuntimeException | Error exception) {
             stepCount.completeExceptionally(exception);
           }
         };
     new Thread(threads, task, "warm-up-cluster").start();
     return stepCount.join();
+  }
+
+  /** Another socket can take a port between its selection and the start of its server. */
+  private static long runServersOnFreePorts(Path directory, LongPredicate isOver)
+      throws IOException, InterruptedException {
+    try {
+      return runServers(directory, isOver);
+    } catch (IOException exception) {
+      if (!(exception.getCause() instanceof BindException)) {
+        throw exception;
+      }
+      return runServers(directory, isOver);
+    }
   }
 
   private static long runServers(Path directory, LongPredicate isOver)
