@@ -13,6 +13,7 @@ import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.History;
 import org.trackpicture.lab.history.ShownUpdate;
 import org.trackpicture.lab.history.TrackHistory;
+import org.trackpicture.lab.load.SensorField;
 
 /**
  * What a history shows of merged ids. A result for an alias names its primary. An alias that was
@@ -20,7 +21,7 @@ import org.trackpicture.lab.history.TrackHistory;
  */
 final class Merges {
   private final Map<String, TrackHistory> tracksById = new HashMap<>();
-  private final Map<String, List<String>> aliasIdsByPrimary = new HashMap<>();
+  private final Map<String, List<String>> relatedIdsById = new HashMap<>();
   private final Map<String, List<Event.MergeSeen>> mergesByAlias = new HashMap<>();
   private final List<TrackHistory> unassignedAliases = new ArrayList<>();
 
@@ -29,11 +30,12 @@ final class Merges {
       return;
     }
     for (Event.MergeSeen merge : history.getEvents(Event.MergeSeen.class)) {
-      aliasIdsByPrimary
-          .computeIfAbsent(merge.primaryId(), id -> new ArrayList<>())
-          .add(merge.aliasId());
+      relateIds(List.of(merge.aliasId(), merge.primaryId()));
       mergesByAlias.computeIfAbsent(merge.aliasId(), id -> new ArrayList<>()).add(merge);
     }
+    // No result need name the middle id of two successive merges.
+    SensorField.planObjects(history.run().seed(), history.run().objectCount())
+        .forEach(object -> relateIds(object.listTrackIds()));
     for (TrackHistory track : history.tracks()) {
       tracksById.put(track.id(), track);
       if (!mergesByAlias.containsKey(track.id())
@@ -43,10 +45,11 @@ final class Merges {
     }
   }
 
-  /**
-   * Returns the other tracks whose positions {@code trackId} can show. No result need name the
-   * middle id of two successive merges.
-   */
+  private void relateIds(List<String> ids) {
+    ids.forEach(id -> relatedIdsById.computeIfAbsent(id, unused -> new ArrayList<>()).addAll(ids));
+  }
+
+  /** Returns the other tracks whose positions {@code trackId} can show. */
   Stream<TrackHistory> listPossibleAliases(String trackId) {
     Set<String> ids = new LinkedHashSet<>();
     Queue<String> pendingIds = new ArrayDeque<>(List.of(trackId));
@@ -54,10 +57,7 @@ final class Merges {
     while (!pendingIds.isEmpty()) {
       String id = pendingIds.remove();
       if (ids.add(id)) {
-        pendingIds.addAll(aliasIdsByPrimary.getOrDefault(id, List.of()));
-        mergesByAlias
-            .getOrDefault(id, List.of())
-            .forEach(merge -> pendingIds.add(merge.primaryId()));
+        pendingIds.addAll(relatedIdsById.getOrDefault(id, List.of()));
       }
     }
     return ids.stream().skip(1).flatMap(id -> Stream.ofNullable(tracksById.get(id)));

@@ -82,7 +82,7 @@ final class SensorFigures {
 
   private Map<Figure, Double> measureObjects() {
     for (SensedObject object : objects) {
-      List<String> trackIds = listTrackIds(object);
+      List<String> trackIds = object.listTrackIds();
       trackIds.forEach(trackId -> countSteps(object, trackId));
       samplePositions(object);
       int longestScanMillis =
@@ -104,10 +104,6 @@ final class SensorFigures {
         Figure.SYMBOLS_PER_OBJECT, (double) symbolCount / sampleCount,
         Figure.ADDRESS_DUPLICATE_COUNT, (double) addressDuplicateCount,
         Figure.MIXED_SYMBOL_FRACTION, measureMixedFraction());
-  }
-
-  private static List<String> listTrackIds(SensedObject object) {
-    return object.sightings().stream().map(SensedObject.Sighting::trackId).distinct().toList();
   }
 
   private NavigableMap<Integer, SavedUpdate> getTimeline(String trackId) {
@@ -196,7 +192,7 @@ final class SensorFigures {
   private NavigableMap<Integer, Observation> createSensorTimeline(
       SensedObject object, SensedObject.Sighting sighting) {
     NavigableMap<Integer, Observation> timeline = new TreeMap<>();
-    listTrackIds(object).stream()
+    object.listTrackIds().stream()
         .flatMap(trackId -> Stream.ofNullable(tracksById.get(trackId)))
         .flatMap(track -> track.submissions().stream())
         .filter(report -> report.sensorIndex() == sighting.radar().index())
@@ -215,7 +211,7 @@ final class SensorFigures {
 
   /** Returns the live tracks that show {@code object} at {@code millis}. */
   private Set<String> findSymbolIds(SensedObject object, int millis) {
-    return listTrackIds(object).stream()
+    return object.listTrackIds().stream()
         .filter(trackId -> getTimeline(trackId).floorKey(millis) != null)
         .map(trackId -> isLive(trackId, millis) ? trackId : merges.findPrimaryId(trackId, millis))
         .filter(trackId -> isLive(trackId, millis))

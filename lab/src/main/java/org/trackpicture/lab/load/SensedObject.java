@@ -23,4 +23,8 @@ public record SensedObject(
 
   /** A sensor that sees the object, and the id that it reports. */
   public record Sighting(Radar radar, String trackId) {}
+
+  public List<String> listTrackIds() {
+    return sightings.stream().map(Sighting::trackId).distinct().toList();
+  }
 }
