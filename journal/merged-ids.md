@@ -34,6 +34,9 @@ state that a takeover could lose. `AliasRouter` sends a request where the pictur
 - An independent test on real processes found what the simulator's workload had avoided. A version omitted an alias's alert once the primary had a
   later one of its kind, so a separation lost it. A primary that nobody reports stayed at the alias's position; the merge now keeps its own. A
   cleared amendment returned at the alias, and an exercise could be merged with a real track.
+- A removal of the primary first also ended the alias's alerts if it preceded the merge. A gateway exported the alias's qualified source
+  name, which its federate rejected. A federate knows no merge, so it gets an alias's alert as received at the merge, and shows it as uncertain
+  after an earlier removal of the primary. It keeps that alert on the primary if a separation completes while the link is down.
 - The sensors of `MergeWorkload` first ran during `SuccessiveWrongClocks`, which has no load otherwise. Seed 234 then showed the
   [remaining limit](bug-suspend-hides-age.md) of a machine whose uptime stops: 0.75 s after a suspension of 17 s it stated a lag of 338 ms, because no
   peer had yet corrected its time. That has nothing to do with merges, and is not fixed. The workload now runs only with the ordinary load.

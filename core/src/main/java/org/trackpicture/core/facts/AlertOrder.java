@@ -142,7 +142,7 @@ final class AlertOrder {
     long minMillis = Math.min(alert.getStatedAtMillis(), alert.receipts().firstMillis());
     return state == State.ACTIVE
             && facts.drops().stream()
-                .filter(drop -> drop.isByOperator() && drop.coversScope(alert.key().scope()))
+                .filter(drop -> drop.isByOperator() && facts.coversScope(drop, alert.key().scope()))
                 .filter(facts::isInForce)
                 .anyMatch(drop -> minMillis <= drop.origin().decidedAtMillis())
         ? State.UNCERTAIN
@@ -159,23 +159,29 @@ final class AlertOrder {
                 drop.key().type() == Event.Type.OPERATOR_DROP
                     && drop.key().kind() == alert.key().kind()
                     && !isDeferred(drop)
-                    && (drop.key().scope().equals(Scope.OWN)
+                    && ((drop.key().scope().equals(Scope.OWN)
+                            && drop.getStatedAtMillis()
+                                >= MergedFacts.getMergedAtMillis(
+                                    facts, alert.key().scope().trackId()))
                         || drop.key().scope().equals(alert.key().scope()))
                     && alert.receipts().getLastMillis() <= drop.getStatedAtMillis());
   }
 
   private State compareCovered(Event alert, Removal removal) {
     return (removal.kindMask() & getKindBit(alert)) != 0
-            && coversScope(removal.event().key(), alert.key().scope())
+            && coversScope(removal.event(), alert.key().scope())
         ? compareEvents(alert, removal.event())
         : State.ACTIVE;
   }
 
   /** A client cancels the alert of an alias under the id that it sees. */
-  private static boolean coversScope(Event.Key removal, Scope scope) {
-    return removal.scope().equals(scope)
-        || (removal.type() != Event.Type.DROP
-            && removal.scope().equals(new Scope(scope.cluster(), "")));
+  private boolean coversScope(Event removal, Scope scope) {
+    Event.Key key = removal.key();
+    return key.scope().equals(scope)
+        || (key.type() != Event.Type.DROP
+            && key.scope().equals(new Scope(scope.cluster(), ""))
+            && removal.receipts().firstMillis()
+                >= MergedFacts.getMergedAtMillis(facts, scope.trackId()));
   }
 
   /** Returns the events, with each alert that has ended marked as expired. */

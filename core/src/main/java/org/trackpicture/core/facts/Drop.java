@@ -31,9 +31,4 @@ public record Drop(
         origin.compareTo(other.origin) >= 0 ? origin : other.origin,
         isDeferred);
   }
-
-  /** Only a local operator's drop ends what was stated for another id or in another cluster. */
-  boolean coversScope(Scope other) {
-    return scope.equals(other) || (isByOperator && scope.equals(Scope.OWN));
-  }
 }

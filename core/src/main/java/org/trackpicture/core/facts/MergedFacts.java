@@ -1,5 +1,6 @@
 package org.trackpicture.core.facts;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -60,6 +61,51 @@ public final class MergedFacts {
   /** Returns whether the view counts what was stated for {@code trackId}. */
   static boolean isMerged(TrackFacts facts, String trackId) {
     return trackId.isEmpty() || leadsTo(facts, trackId, "", MergeState::isActive);
+  }
+
+  /** Returns when the merge of {@code trackId} into this track began, or 0 for its own id. */
+  static long getMergedAtMillis(TrackFacts facts, String trackId) {
+    MergeState merge =
+        trackId.isEmpty()
+            ? null
+            : findMerge(facts, held -> held.aliasId().equals(trackId) && holdsFacts(held));
+    return merge == null
+        ? 0
+        : Math.max(merge.startedAtMillis(), getMergedAtMillis(facts, merge.primaryId()));
+  }
+
+  /**
+   * Returns {@code facts} with the events that give its alerts in a cluster without its merges. An
+   * alias's alert counts as received at the merge, so that no earlier removal of the primary ends
+   * it.
+   */
+  public static TrackFacts flattenEvents(TrackFacts facts) {
+    if (facts.merges().isEmpty()) {
+      return facts;
+    }
+    List<Event> events = new ArrayList<>();
+    List<Event> expiredEvents = new AlertOrder(facts).expireEndedAlerts();
+    for (int index = 0; index < expiredEvents.size(); index++) {
+      Event event = expiredEvents.get(index);
+      String aliasId = event.key().scope().trackId();
+      if (aliasId.isEmpty()) {
+        events.add(facts.events().get(index));
+      } else if (event.isAlert()) {
+        events.add(
+            new Event(
+                event.key(),
+                event.sources().stream()
+                    .map(source -> Scope.getSourceName(source) + " (merged)")
+                    .toList(),
+                new Event.Receipts(
+                    Math.max(event.receipts().firstMillis(), getMergedAtMillis(facts, aliasId)),
+                    event.receipts().lastFeedMillis()),
+                event.untilMillis(),
+                event.isExpired() || !isMerged(facts, aliasId),
+                event.content()));
+      }
+    }
+    return facts.withEvents(List.copyOf(events));
   }
 
   /** Each merge leads to a smaller id, so the recursion ends. */

@@ -118,7 +118,7 @@ public record TrackFacts(
     long timeMillis = 0;
     for (int index = 0; index < drops.size(); index++) {
       Drop drop = drops.get(index);
-      if (drop.coversScope(scope)
+      if (coversScope(drop, scope)
           && isInForce(drop)
           && (drop.isByOperator()
               || !scope.isFederated()
@@ -162,6 +162,16 @@ public record TrackFacts(
       }
     }
     return facts;
+  }
+
+  /**
+   * A local operator's drop also covers each federate, and each alias that was merged before it.
+   */
+  boolean coversScope(Drop drop, Scope scope) {
+    return drop.scope().equals(scope)
+        || (drop.isByOperator()
+            && drop.scope().equals(Scope.OWN)
+            && drop.droppedAtMillis() >= MergedFacts.getMergedAtMillis(this, scope.trackId()));
   }
 
   /** Returns the time of the latest drop, stale mark or cancellation, or 0. */

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.facts.FederatedFacts;
+import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.TrackFacts;
@@ -166,7 +167,8 @@ final class Exporter {
       return Statement.RETRACTION;
     }
     // A filter on values that the federate has stated would let its imports and exports oscillate.
-    TrackView ownView = TrackView.computeView(ownFacts, cluster.settings());
+    TrackView ownView =
+        TrackView.computeView(ownFacts.withMerges(facts.merges()), cluster.settings());
     Attributes filtered =
         ownFacts.sources().isEmpty()
             ? attributes
@@ -175,7 +177,9 @@ final class Exporter {
     if (!filter.matchesValues(state.withAttributes(filtered))) {
       return Statement.RETRACTION;
     }
-    Statement statement = Statement.fromFacts(ownFacts, ownView);
+    Statement statement =
+        Statement.fromFacts(
+            FederatedFacts.selectOwnFacts(MergedFacts.flattenEvents(facts)), ownView);
     return state.dropped() ? statement.toUnsupported() : statement;
   }
 

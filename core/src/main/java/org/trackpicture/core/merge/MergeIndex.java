@@ -100,9 +100,17 @@ public final class MergeIndex implements PictureListener {
       return;
     }
     releaseTombstone(track.id());
-    if (isNextVersion
-        && track.attributes().findPrimaryId() != null
-        && !primaryIdsByAlias.containsKey(track.id())) {
+    if (track.dropped() && !heldById.isEmpty()) {
+      // A compacted stream can have skipped the version that listed them.
+      heldById.values().stream()
+          .map(Held::tombstone)
+          .filter(alias -> track.id().equals(alias.attributes().findPrimaryId()))
+          .toList()
+          .forEach(alias -> releaseTombstone(alias.id()));
+    }
+    String primaryId = isNextVersion ? track.attributes().findPrimaryId() : null;
+    TrackState primary = primaryId == null ? null : findTrack(primaryId);
+    if (primary != null && !primary.dropped() && !primaryIdsByAlias.containsKey(track.id())) {
       heldById.put(
           track.id(), new Held(track, clock.getMonotonicMillis() + TimeBase.RESULT_BOUND_MILLIS));
     } else {

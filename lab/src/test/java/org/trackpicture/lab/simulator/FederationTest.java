@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +100,35 @@ class FederationTest {
             FRIEND.withValue(Field.MARKING, "restricted"),
             Quality.NONE));
     waitUntil(() -> !isShown(bravo, "alpha:unit"));
+  }
+
+  @Test
+  void mergedTrackCrossesWithTheAlertOfItsAliasUntilTheirSeparation() {
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    // The other invariants expect that each id has only the effects of its own requests.
+    Stream.of(alpha, bravo)
+        .forEach(
+            cluster ->
+                cluster.invariants.removeIf(invariant -> !(invariant instanceof MonotonicPicture)));
+    submitReport(alpha, "p", FRIEND);
+    submitReport(alpha, "q", new Description(null, null, null, "b-a-o-tbl"));
+    scheduler.runForMillis(2_000);
+    submitRequest(alpha, workload.createWithdrawal("p", false));
+    waitUntil(() -> isShown(bravo, "alpha:p") && getAttributes(bravo, "alpha:p").isWithdrawn());
+
+    submitRequest(alpha, new Request.Merge("p", 0, createOrigin(), 0, "q"));
+    waitUntil(
+        () ->
+            !isShown(bravo, "alpha:q")
+                && isShown(bravo, "alpha:p")
+                && getAttributes(bravo, "alpha:p").isAlert());
+
+    submitRequest(alpha, new Request.Merge("q", 0, createOrigin(), 0, ""));
+    waitUntil(
+        () ->
+            isShown(bravo, "alpha:q")
+                && getAttributes(bravo, "alpha:q").isAlert()
+                && !getAttributes(bravo, "alpha:p").isAlert());
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
@@ -91,6 +93,25 @@ class MergeTest {
     waitForTrack(aliasId, track -> !track.dropped() && track.attributes().isAlert());
     waitForTrack(primaryId, track -> !track.dropped() && !track.attributes().isAlert());
     assertThat(submitRequest(createReport(aliasId, AIRCRAFT, LATITUDE)).primaryId()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void earlierRemovalOfThePrimaryEndsNoAlertOfTheAlias(boolean isDrop) {
+    reportBoth(AIRCRAFT);
+    submitRequest(createReport(aliasId, AIRCRAFT.withValue(Field.COT_TYPE, "b-a-o-tbl"), LATITUDE));
+    submitRequest(
+        isDrop
+            ? new Request.Drop(
+                primaryId, 0, script.workload.createOrigin(), 0, Set.of(AlertKind.EMERGENCY))
+            : new Request.Withdrawal(
+                primaryId, "device", cluster.scheduler.getTrueWallMillis(), false));
+
+    mergeTracks();
+
+    assertThat(getTrack(radio, primaryId).attributes().alerts())
+        .singleElement()
+        .matches(alert -> !alert.isOrderUncertain());
   }
 
   @Test
