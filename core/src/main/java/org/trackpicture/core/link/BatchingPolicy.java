@@ -46,18 +46,24 @@ public final class BatchingPolicy {
   }
 
   /**
-   * Returns the time between an owner's batches: about the interval of its standby's messages, on a
-   * grid that lets its shards share a sync. Reports that reach a shard outside its home take one
-   * more hop and decide the tail latency, so they wait half as long.
+   * Returns the time between an owner's batches: about the interval of the messages to a typical
+   * follower, on a grid that lets its shards share a sync. Each batch costs every follower's
+   * session a header and two notices, even if the standbys are near.
+   *
+   * @param hasThreeLongHops whether the reports take a long hop both to the owner and to a standby.
+   *     They decide the tail latency, so they wait half as long.
    */
   public static long getBatchIntervalMillis(
-      boolean hasRadioMember, boolean isAtHome, long roundTripMillis, int peerCount) {
+      boolean hasRadioMember,
+      boolean hasThreeLongHops,
+      long followerRoundTripMillis,
+      int peerCount) {
     if (hasRadioMember) {
       return RADIO_INTERVAL_MILLIS;
     }
     long gridMillis = MAX_FAST_INTERVAL_MILLIS / 2;
-    long limitMillis = getSharingMillis(getFastIntervalMillis(roundTripMillis, peerCount));
-    return gridMillis * Long.highestOneBit(limitMillis / (isAtHome ? 1 : 2) / gridMillis);
+    long limitMillis = getSharingMillis(getFastIntervalMillis(followerRoundTripMillis, peerCount));
+    return gridMillis * Long.highestOneBit(limitMillis / (hasThreeLongHops ? 2 : 1) / gridMillis);
   }
 
   /**

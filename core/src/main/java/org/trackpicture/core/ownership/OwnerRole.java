@@ -318,13 +318,14 @@ final class OwnerRole {
   }
 
   private long getBatchMillis() {
-    int ownerId = grant.owner().postId();
+    String ownerName = membership.getRoster().getPost(grant.owner().postId()).name();
+    long standbyMillis = links.getRoundTripMillis(grant.standby().postId());
+    long followerMillis = Math.max(standbyMillis, logs.getFollowerRoundTripMillis());
     return BatchingPolicy.getBatchIntervalMillis(
         membership.hasRadioEnd(grant.standby().postId()),
-        settings
-            .shardMap()
-            .isHomeShard(grant.shard(), membership.getRoster().getPost(ownerId).name()),
-        links.getRoundTripMillis(grant.standby().postId()),
+        2 * standbyMillis > followerMillis
+            && !settings.shardMap().isHomeShard(grant.shard(), ownerName),
+        followerMillis,
         membership.getPeerIds().size());
   }
 

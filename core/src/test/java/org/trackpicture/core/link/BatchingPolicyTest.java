@@ -16,9 +16,9 @@ final class BatchingPolicyTest {
   })
   void ownerWaitsLongerAtHomeAndInALargeCluster(
       long roundTripMillis, int peerCount, long expectedHomeMillis, long expectedOtherMillis) {
-    assertThat(BatchingPolicy.getBatchIntervalMillis(false, true, roundTripMillis, peerCount))
-        .isEqualTo(expectedHomeMillis);
     assertThat(BatchingPolicy.getBatchIntervalMillis(false, false, roundTripMillis, peerCount))
+        .isEqualTo(expectedHomeMillis);
+    assertThat(BatchingPolicy.getBatchIntervalMillis(false, true, roundTripMillis, peerCount))
         .isEqualTo(expectedOtherMillis);
   }
 

@@ -38,6 +38,8 @@ final class ForwarderSelector {
   private double[] demandKbps = {};
   private double[] budgetKbps = {};
 
+  private long medianRoundTripMillis;
+
   ForwarderSelector(ClusterSettings settings, Links links, ClusterView view, LogRates rates) {
     this.settings = settings;
     this.links = links;
@@ -53,6 +55,14 @@ final class ForwarderSelector {
         IntStream.range(0, postCount)
             .filter(postId -> view.isReachable(postId) && rates.followsLogs(postId))
             .toArray();
+    long[] roundTripsMillis =
+        IntStream.of(followerIds)
+            .filter(postId -> postId != view.getLocalPostId() && links.isHeard(postId))
+            .mapToLong(links::getRoundTripMillis)
+            .sorted()
+            .toArray();
+    medianRoundTripMillis =
+        roundTripsMillis.length == 0 ? 0 : roundTripsMillis[roundTripsMillis.length / 2];
     demandKbps = new double[postCount];
     budgetKbps = new double[postCount];
     for (int shard = 0; shard < settings.getShardCount(); shard++) {
@@ -71,6 +81,10 @@ final class ForwarderSelector {
       budgetKbps[postId] =
           Math.max(UPLINK_SHARE, MAX_RATIO_TO_MEAN_SHARE * meanShare) * view.getLinkKbps(postId);
     }
+  }
+
+  long getMedianRoundTripMillis() {
+    return medianRoundTripMillis;
   }
 
   /** Returns the post that sends the next entry of {@code grant}: its standby, or a forwarder. */

@@ -127,6 +127,11 @@ public final class LogReplication {
     logs.get(shard).confirmOwnNotice(untilMillis);
   }
 
+  /** Returns the median round trip to the posts that follow the logs, or 0. */
+  public long getFollowerRoundTripMillis() {
+    return forwarderSelector.getMedianRoundTripMillis();
+  }
+
   /** Returns whether the link of {@code postId} can carry the logs. */
   public boolean isFollower(int postId) {
     return rates.followsLogs(postId);

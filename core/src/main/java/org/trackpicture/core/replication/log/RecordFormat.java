@@ -45,11 +45,16 @@ final class RecordFormat {
   private static final int IS_NOTICE = 32;
   private static final int IS_OF_SECOND_STANDBY = 64;
 
+  /** A position of the same epoch has another index, so this difference announces an epoch. */
+  private static final int EPOCH_ESCAPE = 0;
+
   /** Times are rounded down to this unit, which makes the usual difference one byte. */
   private static final int MILLIS_PER_TIME_UNIT = 20;
 
   private static final class ShardState {
+    /** The end of the last entry, or a later notice or commit. */
     LogPosition position = LogPosition.NONE;
+
     long versionFloor;
   }
 
@@ -110,6 +115,7 @@ final class RecordFormat {
   private void writePosition(
       int flags, int shard, LogPosition position, long asOfMillis, ByteWriter writer) {
     startRecord(flags | (asOfMillis == NO_TIME ? 0 : HAS_AS_OF), shard, position, writer);
+    getState(shard).position = LogPosition.getLater(getState(shard).position, position);
     if (asOfMillis != NO_TIME) {
       long asOfUnits = Math.floorDiv(asOfMillis, MILLIS_PER_TIME_UNIT);
       writer.writeSigned(asOfUnits - lastAsOfUnits);
@@ -125,11 +131,20 @@ final class RecordFormat {
     if (shard != lastShard) {
       writer.writeUnsigned(shard);
     }
+    if (position.epoch() != state.position.epoch()) {
+      writer.writeSigned(EPOCH_ESCAPE).writeUnsigned(position.epoch());
+    }
     if (hasPosition) {
-      writer.writeUnsigned(position.epoch()).writeSigned(position.index() - state.position.index());
+      writer.writeSigned(position.index() - state.position.index());
     }
     lastShard = shard;
-    state.position = position;
+  }
+
+  private static LogPosition readPosition(LogPosition base, ByteReader reader) {
+    long difference = reader.readSigned();
+    return difference == EPOCH_ESCAPE
+        ? new LogPosition(reader.readUnsignedInt(), base.index() + reader.readSigned())
+        : new LogPosition(base.epoch(), base.index() + difference);
   }
 
   void readRecords(ByteReader reader, Handler handler) {
@@ -139,20 +154,19 @@ final class RecordFormat {
         lastShard = PictureMessage.readShard(reader, statesByShard.length);
       }
       ShardState state = getState(lastShard);
-      if ((flags & HAS_POSITION) != 0) {
-        state.position =
-            new LogPosition(reader.readUnsignedInt(), state.position.index() + reader.readSigned());
-      }
+      LogPosition position =
+          (flags & HAS_POSITION) != 0 ? readPosition(state.position, reader) : state.position;
       if ((flags & IS_ENTRY) != 0) {
-        handler.onEntry(lastShard, readEntry(flags, state, reader));
+        handler.onEntry(lastShard, readEntry(flags, position, state, reader));
         continue;
       }
+      state.position = LogPosition.getLater(state.position, position);
       long asOfMillis = (flags & HAS_AS_OF) != 0 ? readAsOfMillis(reader) : NO_TIME;
       if ((flags & IS_NOTICE) != 0) {
         handler.onNotice(
-            lastShard, (flags & IS_OF_SECOND_STANDBY) != 0 ? 1 : 0, state.position, asOfMillis);
+            lastShard, (flags & IS_OF_SECOND_STANDBY) != 0 ? 1 : 0, position, asOfMillis);
       } else {
-        handler.onCommit(lastShard, state.position, asOfMillis, (flags & IS_AHEAD) != 0);
+        handler.onCommit(lastShard, position, asOfMillis, (flags & IS_AHEAD) != 0);
       }
     }
   }
@@ -162,8 +176,8 @@ final class RecordFormat {
     return lastAsOfUnits * MILLIS_PER_TIME_UNIT;
   }
 
-  private static LogEntry readEntry(int flags, ShardState state, ByteReader reader) {
-    LogPosition previous = state.position;
+  private static LogEntry readEntry(
+      int flags, LogPosition previous, ShardState state, ByteReader reader) {
     state.position =
         (flags & STARTS_EPOCH) != 0
             ? new LogPosition(reader.readUnsignedInt(), previous.index())
