@@ -232,6 +232,7 @@ public final class PlacementPlanner {
     }
     boolean hasRadioQuorum = hasLastingRadioQuorum();
     boolean omitsFastPosts = hasRadioQuorum && !hearsFastPost();
+    boolean areMostBehind = areMostBehind();
     List<Candidate> candidates = new ArrayList<>();
     for (RosterPost post : roster.posts()) {
       Announcement announcement = announcements.getAnnouncement(post.id());
@@ -241,7 +242,7 @@ public final class PlacementPlanner {
           new Candidate(
               omitsFastPosts && !membership.isRadio(post.id())
                   ? Health.UNAVAILABLE
-                  : getHealth(post.id()),
+                  : getHealth(post.id(), areMostBehind),
               membership.isRadio(post.id()),
               getLastingKbps(post.id()),
               membership.isRadio(post.id())
@@ -338,7 +339,7 @@ public final class PlacementPlanner {
                 && !membership.isRadio(standbyId)));
   }
 
-  private Health getHealth(int postId) {
+  private Health getHealth(int postId, boolean areMostBehind) {
     if (!membership.isAvailable(postId)) {
       return Health.UNAVAILABLE;
     } else if (membership.isDraining(postId)) {
@@ -348,9 +349,23 @@ public final class PlacementPlanner {
     } else if (!membership.isEligible(postId)) {
       return Health.CATCHING_UP;
     }
+    return membership.isStable(postId) && (areMostBehind || !isBehind(postId))
+        ? Health.STABLE
+        : Health.UNSTABLE;
+  }
+
+  private boolean isBehind(int postId) {
     Announcement announcement = announcements.getAnnouncement(postId);
-    boolean isBehind =
-        announcement != null && announcement.lagMillis() > 0 && !membership.isRadio(postId);
-    return (membership.isStable(postId) && !isBehind) ? Health.STABLE : Health.UNSTABLE;
+    return announcement != null && announcement.lagMillis() > 0 && !membership.isRadio(postId);
+  }
+
+  /** The cause is then at their sources, which only a move to one of those posts can relieve. */
+  private boolean areMostBehind() {
+    List<Integer> fastIds =
+        localPost.getRoster().posts().stream()
+            .map(RosterPost::id)
+            .filter(postId -> membership.isAvailable(postId) && !membership.isRadio(postId))
+            .toList();
+    return 2 * fastIds.stream().filter(this::isBehind).count() > fastIds.size();
   }
 }

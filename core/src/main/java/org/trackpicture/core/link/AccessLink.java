@@ -60,6 +60,11 @@ final class AccessLink {
   /** The part of the uplink in which an overdue picture precedes logs and requests. */
   private static final double RESERVED_PICTURE_FRACTION = 0.25;
 
+  /** Background transfers and the repairs of logs fill the uplink up to this fraction. */
+  private static final double SUSTAINED_LIMIT_FRACTION = 0.8;
+
+  private static final double MIN_BACKGROUND_FRACTION = 0.02;
+
   final Pacer reservedPicturePacer = new Pacer();
 
   private final Network network;
@@ -76,7 +81,14 @@ final class AccessLink {
   private long backlogRecoveryEndMillis = Long.MIN_VALUE;
   private long intervalSentBytes;
   private long intervalRepairBytes;
+  private long intervalBackgroundBytes;
+  private long nextBackgroundMillis = Long.MIN_VALUE;
   private double uplinkUtilization;
+
+  /** The utilization without background transfers. It rises at once, and falls slowly. */
+  private double foregroundUtilization;
+
+  private double sustainedUtilization;
   private double sustainedUtilizationWithoutRepairs;
   private int activePeerCount;
   private boolean isTestable;
@@ -148,6 +160,10 @@ final class AccessLink {
     return uplinkUtilization > BUSY_FRACTION;
   }
 
+  boolean isUplinkFullForLong() {
+    return sustainedUtilization > SUSTAINED_LIMIT_FRACTION;
+  }
+
   boolean hasSpareUplink() {
     return isSlow()
         ? !isDegraded() && uplinkUtilization <= BUSY_FRACTION
@@ -160,6 +176,17 @@ final class AccessLink {
    */
   double getUplinkLoad() {
     return isUplinkBusy() ? uplinkUtilization : sustainedUtilizationWithoutRepairs;
+  }
+
+  boolean canSendBackground(long nowMillis) {
+    return nowMillis >= nextBackgroundMillis;
+  }
+
+  void recordBackgroundBytes(int byteCount, long nowMillis) {
+    double fraction =
+        Math.max(MIN_BACKGROUND_FRACTION, SUSTAINED_LIMIT_FRACTION - foregroundUtilization);
+    nextBackgroundMillis = nowMillis + (long) (byteCount * Byte.SIZE / fraction / getUplinkKbps());
+    intervalBackgroundBytes += byteCount;
   }
 
   void countRepair(int byteCount) {
@@ -270,6 +297,13 @@ final class AccessLink {
     sustainedUtilizationWithoutRepairs +=
         SUSTAINED_WEIGHT
             * (uplinkUtilization * (1 - repairFraction) - sustainedUtilizationWithoutRepairs);
+    sustainedUtilization += SUSTAINED_WEIGHT * (uplinkUtilization - sustainedUtilization);
+    double foreground =
+        uplinkUtilization * (1 - (double) intervalBackgroundBytes / Math.max(1, intervalSentBytes));
+    foregroundUtilization +=
+        (foreground > foregroundUtilization ? 1 : SUSTAINED_WEIGHT)
+            * (foreground - foregroundUtilization);
+    intervalBackgroundBytes = 0;
     intervalRepairBytes = 0;
     intervalSentBytes = 0;
     intervalStartMillis = nowMillis;

@@ -112,7 +112,8 @@ final class DatagramComposer {
 
   /**
    * Repairs within a share that is in full use would displace data, and the loss of a congested
-   * downlink would multiply them. Few sessions carry a log, and a loss there delays every post.
+   * downlink would multiply them. A loss in a log delays every post, so a burst does not end its
+   * repairs.
    */
   private boolean hasRoomForRepairs(long nowMillis) {
     AccessLink accessLink = peer.getAccessLink();
@@ -122,7 +123,7 @@ final class DatagramComposer {
     boolean hasSpareShare =
         peer.path.getOutboundKbps() < DownlinkShare.SATURATION_FRACTION * peer.getGrantedKbps();
     return nowMillis < logEndMillis
-        ? hasSpareShare || accessLink.hasSpareUplink()
+        ? (hasSpareShare && !accessLink.isUplinkFullForLong()) || accessLink.hasSpareUplink()
         : hasSpareShare && accessLink.hasSpareUplink();
   }
 

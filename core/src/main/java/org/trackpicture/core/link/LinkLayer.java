@@ -445,6 +445,16 @@ public final class LinkLayer implements Links {
   }
 
   @Override
+  public boolean canSendBackground() {
+    return bearers.getCurrent().accessLink.canSendBackground(nowMillis);
+  }
+
+  @Override
+  public void recordBackgroundBytes(int byteCount) {
+    bearers.getCurrent().accessLink.recordBackgroundBytes(byteCount, nowMillis);
+  }
+
+  @Override
   public int getMeasuredKbps() {
     return bearers.getCurrent().accessLink.getMeasuredKbps();
   }

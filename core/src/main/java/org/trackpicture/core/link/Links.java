@@ -47,6 +47,14 @@ public interface Links {
     return getSendCapacityBytes(peerId, Channel.PICTURE) > 0 ? Segment.MAX_PAYLOAD_BYTES : 0;
   }
 
+  /** Returns whether the uplink has idle capacity for a transfer for which no update waits. */
+  default boolean canSendBackground() {
+    return true;
+  }
+
+  /** Counts {@code byteCount} queued bytes against {@link #canSendBackground}. */
+  default void recordBackgroundBytes(int byteCount) {}
+
   /** Returns the bytes of {@code channel} that are queued and not yet transmitted once. */
   long getQueuedBytes(int peerId, Channel channel);
 

@@ -25,6 +25,7 @@ final class LoadModel {
   // By post id.
   private final double[] baseKbps;
   private final double[] standbyKbps;
+  private final int[] secondRoleCounts;
   private final long[] ownedWeights;
   private final long[] standbyWeights;
   private final long[] secondWeights;
@@ -40,6 +41,7 @@ final class LoadModel {
     fastCount = posts.stream().filter(Candidate::isAvailable).count() - radioCount;
     baseKbps = new double[posts.size()];
     standbyKbps = new double[posts.size()];
+    secondRoleCounts = new int[posts.size()];
     ownedWeights = new long[posts.size()];
     standbyWeights = new long[posts.size()];
     secondWeights = new long[posts.size()];
@@ -65,8 +67,14 @@ final class LoadModel {
     if (postId != NO_POST) {
       addSharedRole(standbyId, postId, 1);
       secondWeights[postId] += shard.getWeight();
+      secondRoleCounts[postId]++;
       addSharedRole(ownerId, postId, 1);
     }
+  }
+
+  /** Returns the used fraction of a fast link with one more role of a second standby. */
+  double getNoticeLinkUse(int postId) {
+    return getLinkUse(postId, (secondRoleCounts[postId] + 1) * RoleCosts.getNoticeKbps(fastCount));
   }
 
   long getSecondWeight(int postId) {
@@ -88,22 +96,24 @@ final class LoadModel {
     }
   }
 
-  /** An owner sends to its standby and one forwarder. Only a home post has the sensors itself. */
+  /** An owner sends to two standbys. Only a home post has the sensors itself. */
   double getOwnerKbps(ShardDemand shard, int postId) {
     return shard.getWeight()
-        * (2 * KBITS_PER_UPDATE + (postId == shard.homeId() ? 0 : KBITS_PER_REQUEST));
+            * (2 * KBITS_PER_UPDATE + (postId == shard.homeId() ? 0 : KBITS_PER_REQUEST))
+        + (posts.get(postId).radio() ? 0 : RoleCosts.OWNER_KBPS);
   }
 
   /** A radio must be able to take the shard over, and to publish it without a relay. */
   double getStandbyKbps(ShardDemand shard, int postId) {
-    return shard.getWeight()
-        * (posts.get(postId).radio()
-            ? KBITS_PER_REQUEST + radioCount * KBITS_PER_RADIO_UPDATE
-            : fastCount * KBITS_PER_UPDATE);
+    return posts.get(postId).radio()
+        ? shard.getWeight() * (KBITS_PER_REQUEST + radioCount * KBITS_PER_RADIO_UPDATE)
+        : shard.getWeight() * (fastCount * KBITS_PER_UPDATE)
+            + RoleCosts.getNoticeKbps(fastCount)
+            + RoleCosts.getEntryHeaderKbps(fastCount);
   }
 
   double getRelayKbps(int radioId) {
-    return Math.min(posts.get(radioId).linkKbps(), totalWeight * KBITS_PER_UPDATE);
+    return RoleCosts.getRelayKbps(posts.get(radioId).linkKbps(), totalWeight * KBITS_PER_UPDATE);
   }
 
   /** Returns the used fraction of the link of {@code postId}, with {@code addedKbps} more. */

@@ -36,6 +36,9 @@ public final class PlacementPolicy {
   /** Headers, results and repairs take up to 30% more, which makes 85%. */
   private static final double MAX_LINK_USE = 0.55;
 
+  /** Second standbys are placed last, and may take this much more. */
+  private static final double NOTICE_LINK_USE = 0.07;
+
   /** The usual size of a report of a track that its path has carried before. */
   private static final double KBITS_PER_FORWARDED_REPORT = 0.1;
 
@@ -279,9 +282,10 @@ public final class PlacementPolicy {
   }
 
   /**
-   * A second standby sends only notices, so it adds to no link's load and moves no other role. A
-   * commit waits for it, so it must be a fast post, and as near as the first. Its share of the
-   * reports has no limit, which would send it to a distant post and delay every commit.
+   * A second standby sends only notices, so it moves no other role. A commit waits for it, so it
+   * must be a fast post, and as near as the first, but it gains nothing by being far nearer. Its
+   * share of the reports has no limit, which would send it to a distant post and delay every
+   * commit.
    */
   private List<Integer> placeSecondStandbys() {
     List<Integer> secondIds = new ArrayList<>(Collections.nCopies(ownerIds.length, NO_POST));
@@ -310,7 +314,11 @@ public final class PlacementPolicy {
     double share = load.getShare(postId, load.getSecondWeight(postId) + demand.getWeight()) * 2 / 3;
     return new Choice(
         postId,
-        findViolations(postId, isHolder, 0, 0)
+        findViolations(
+                postId,
+                isHolder,
+                post.radio() ? 0 : load.getNoticeLinkUse(postId) - NOTICE_LINK_USE,
+                0)
             + Violation.WRONG_SITE.weighIf(
                 isInWrongSite(
                     demand,
@@ -324,7 +332,9 @@ public final class PlacementPolicy {
             + Violation.SAME_FAILURE_DOMAIN.weighIf(
                 post.failureDomain().equals(owner.failureDomain())
                     || post.failureDomain().equals(posts.get(standbyIds[shard]).failureDomain())),
-        getLatencyCost(postId, owner.delayMillis())
+        Math.max(
+                getLatencyCost(postId, owner.delayMillis()),
+                getLatencyCost(standbyIds[shard], owner.delayMillis()) - DISPLACEMENT_PRICE_MILLIS)
             + (isHolder
                 ? -getStandbyDiscount(owner, post)
                 : getLoadPrice(postId, 0, share) + getPartnerPrice(standbyIds[shard], postId))

@@ -1,27 +1,31 @@
 package org.trackpicture.core.replication.log;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.placement.ForwarderShares;
+import org.trackpicture.core.placement.RoleCosts;
 
 /**
  * Decides, at an owner, which post sends each entry to the followers. Successive entries go to
  * different posts, so the owner sends one more copy however many share the work.
  */
 final class ForwarderSelector {
-  /**
-   * Entries may take this share of an uplink. Headers, requests and repairs need about 30% more.
-   */
+  /** Roles may take this share of an uplink. Headers, requests and repairs need about 30% more. */
   private static final double UPLINK_SHARE = 0.5;
 
   /** When all uplinks are full, forwarding helps only a standby that is well above the others. */
   private static final double MAX_RATIO_TO_MEAN_SHARE = 1.2;
+
+  /** A slower log has too few batches for its {@link RoleCosts} to matter. */
+  private static final double MIN_ACTIVE_KBPS = 0.5;
 
   private final ClusterView view;
   private final ClusterSettings settings;
@@ -65,21 +69,36 @@ final class ForwarderSelector {
         roundTripsMillis.length == 0 ? 0 : roundTripsMillis[roundTripsMillis.length / 2];
     demandKbps = new double[postCount];
     budgetKbps = new double[postCount];
+    double[] roleKbps = new double[postCount];
+    double logKbps = 0;
     for (int shard = 0; shard < settings.getShardCount(); shard++) {
       Grant grant = view.getGrant(shard);
-      if (grant != null && Math.max(grant.owner().postId(), grant.standby().postId()) < postCount) {
+      logKbps += rates.getKbps(shard);
+      if (grant != null && Collections.max(grant.getMemberIds()) < postCount) {
         standbyIds[shard] = grant.standby().postId();
         demandKbps[grant.standby().postId()] +=
             rates.getKbps(shard) * Math.max(0, followerIds.length - 2);
         demandKbps[grant.owner().postId()] += rates.getKbps(shard) * (1 + grant.standbys().size());
+        if (rates.getKbps(shard) >= MIN_ACTIVE_KBPS) {
+          roleKbps[grant.owner().postId()] += RoleCosts.OWNER_KBPS;
+          for (Incarnation standby : grant.standbys()) {
+            roleKbps[standby.postId()] += RoleCosts.getNoticeKbps(followerIds.length);
+          }
+        }
+      }
+    }
+    for (int postId = 0; postId < postCount; postId++) {
+      int relayId = view.isRadio(postId) ? view.getRelayId(postId) : -1;
+      if (relayId >= 0 && relayId < postCount) {
+        roleKbps[relayId] += RoleCosts.getRelayKbps(view.getLinkKbps(postId), logKbps);
       }
     }
     double meanShare =
-        Arrays.stream(demandKbps).sum()
+        (Arrays.stream(demandKbps).sum() + Arrays.stream(roleKbps).sum())
             / Math.max(1, IntStream.of(followerIds).mapToDouble(view::getLinkKbps).sum());
     for (int postId : followerIds) {
-      budgetKbps[postId] =
-          Math.max(UPLINK_SHARE, MAX_RATIO_TO_MEAN_SHARE * meanShare) * view.getLinkKbps(postId);
+      double share = Math.max(UPLINK_SHARE, MAX_RATIO_TO_MEAN_SHARE * meanShare);
+      budgetKbps[postId] = Math.max(0, share * view.getLinkKbps(postId) - roleKbps[postId]);
     }
   }
 

@@ -57,9 +57,13 @@ final class MirrorSender {
   }
 
   void sendDueMessages(long nowMillis) {
-    if (snapshot != null && nowMillis >= nextPartMillis && hasCapacity()) {
+    if (snapshot != null
+        && nowMillis >= nextPartMillis
+        && links.canSendBackground()
+        && hasCapacity()) {
       byte[] message = new MirrorMessage.Part(subscriberId, snapshot.takePart()).toByteArray();
       sendMessage(message);
+      links.recordBackgroundBytes(message.length);
       nextPartMillis =
           nowMillis
               + (long)
