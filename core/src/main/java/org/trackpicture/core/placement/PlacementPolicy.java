@@ -283,8 +283,8 @@ public final class PlacementPolicy {
 
   /**
    * A second standby sends only notices, so it moves no other role. A commit waits for it, so it
-   * must be a fast post, and as near as the first, but it gains nothing by being far nearer. Its
-   * share of the reports has no limit, which would send it to a distant post and delay every
+   * must be a fast post, and as near as the first, but a far nearer one would waste a scarce link.
+   * Its share of the reports has no limit, which would send it to a distant post and delay every
    * commit.
    */
   private List<Integer> placeSecondStandbys() {
@@ -332,9 +332,9 @@ public final class PlacementPolicy {
             + Violation.SAME_FAILURE_DOMAIN.weighIf(
                 post.failureDomain().equals(owner.failureDomain())
                     || post.failureDomain().equals(posts.get(standbyIds[shard]).failureDomain())),
-        Math.max(
-                getLatencyCost(postId, owner.delayMillis()),
-                getLatencyCost(standbyIds[shard], owner.delayMillis()) - DISPLACEMENT_PRICE_MILLIS)
+        (posts.get(standbyIds[shard]).delayMillis() - post.delayMillis() >= DELAY_CLASS_MILLIS
+                ? getLatencyCost(standbyIds[shard], owner.delayMillis()) + DISPLACEMENT_PRICE_MILLIS
+                : getLatencyCost(postId, owner.delayMillis()))
             + (isHolder
                 ? -getStandbyDiscount(owner, post)
                 : getLoadPrice(postId, 0, share) + getPartnerPrice(standbyIds[shard], postId))
