@@ -28,10 +28,10 @@ class NearPostsTest {
 
   @Test
   void narrowPostsShedWhatTheirLinksCannotCarry() {
-    LoadedCluster loaded = startCluster(1_500, 0, 4_000, 4_000);
+    LoadedCluster loaded = startCluster(1_200, 2, 3_000, 3_000);
     loaded.runForMillis(25_000);
 
-    assertUplinksHaveRoom(loaded, 1_500);
+    assertUplinksHaveRoom(loaded, 1_200);
   }
 
   private static LoadedCluster startCluster(
