@@ -18,5 +18,5 @@ After those links returned, eight shards of the scenario stalled for 5 to 18 s, 
 
 **Test.** `BearerTest.watchedTracksLagLessThanThreeSecondsWhenEverySatelliteFails` is an expected failure. The test of one jam among seven
 posts is close to its bound of 3 s: 3,015 ms with pairs, and 2,800 ms with replica groups. With groups the failover itself peaks at 2.2 s, and the
-higher peak follows a move of the loaded shard 4.6 s after the jam. `watchedTracksAreCurrentFourSecondsAfterAJam` passed with pairs, and is
-now an expected failure for that reason. The scenario has not been run with groups.
+higher peak follows a move of the loaded shard 4.6 s after the jam. `watchedTracksAreCurrentFourSecondsAfterAJam` passed with pairs, failed
+for that reason with groups, and passes again since [the placement changed](near-posts.md). The scenario has not been run with groups.

@@ -50,3 +50,11 @@ Its fast p50 was 757 ms, the p99 1,449 ms and the maximum 3,463 ms. The uplinks 
 
 `NearPostsTest` has both cases at a size that fills the same share of the links. Both fail without these changes.
 `BatchingPolicyTest` follows the changed parameter.
+
+The changed timing exposed two older races:
+
+- `PlannedMoveTest`: an owner saw the new session of a restarted radio one poll before its new incarnation, and renewed the grant with the dead
+  one. It now waits 150 ms before it renews a grant with a radio as the first standby.
+- `ResultLimitTest.busyShardRefusesNoReportWhileItsStandbyIsReplaced` allowed no failed report in a shard with a remote owner and a lost first
+  standby. A report that is sent 0.8 to 1.2 s before the loss needs 4.5 to 4.9 s there, so three of six seeds failed before these changes too.
+  The test now exempts those shards, and still covers the busy one.

@@ -54,6 +54,9 @@ final class Reconfiguration {
   /** An owner that hands off waits this long for its last results, less the vote's round trip. */
   private static final long RESULT_TIMEOUT_MILLIS = 500;
 
+  /** The first datagrams of a radio's new session arrive within this time. */
+  private static final long ANNOUNCEMENT_DELAY_MILLIS = 150;
+
   private final Clock clock;
   private final Membership membership;
   private final Consensus consensus;
@@ -176,7 +179,9 @@ final class Reconfiguration {
       prepareEpoch();
     }
 
-    if (worst == Verdict.HEALTHY && member.hasBrokenStream() && awaitsTakeover()) {
+    if (worst == Verdict.HEALTHY
+        && member.hasBrokenStream()
+        && (awaitsTakeover() || awaitsIncarnation())) {
       return;
     }
     boolean isHandoffAbandoned = owner != null && owner.isStopped() && plannedIds.isEmpty();
@@ -212,6 +217,13 @@ final class Reconfiguration {
         && (membership.isImpaired(local.postId()) || membership.isDegraded(local.postId()))
         && proposer.findDelegatedProposal() == null
         && clock.getMonotonicMillis() - owner.getStoppedAtMillis() < TimeBase.VOTE_BOUND_MILLIS;
+  }
+
+  /** A renewal before the announcement of a restarted radio would name its dead process. */
+  private boolean awaitsIncarnation() {
+    return owner != null
+        && membership.isRadio(grant.standby().postId())
+        && clock.getMonotonicMillis() - owner.getStoppedAtMillis() < ANNOUNCEMENT_DELAY_MILLIS;
   }
 
   /** A proposal that names a doubtful member would only precede that member's removal. */

@@ -85,7 +85,6 @@ class BearerTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "slow-bearer-failover", message = "lag in ms")
   void watchedTracksAreCurrentFourSecondsAfterAJam() {
     jamUnderLoad();
     submitReportsForMillis(4_000);

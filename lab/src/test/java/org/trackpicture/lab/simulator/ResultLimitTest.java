@@ -46,8 +46,8 @@ class ResultLimitTest {
   }
 
   /**
-   * At this round trip, the loss of an owner or of a first ballot takes longer than a report's
-   * deadline.
+   * At this round trip, the loss of a first ballot takes longer than a report's deadline. So does
+   * the loss of any member if the report has to travel to its owner.
    */
   @Test
   void busyShardRefusesNoReportWhileItsStandbyIsReplaced() {
@@ -62,7 +62,8 @@ class ResultLimitTest {
         loaded.getGrants().stream()
             .filter(
                 grant ->
-                    grant.owner().postId() == lostId || grant.getBallotOwner().postId() == lostId)
+                    grant.getBallotOwner().postId() == lostId
+                        || (grant.owner().postId() != 0 && grant.getMemberIds().contains(lostId)))
             .map(Grant::shard)
             .toList();
     loaded.cluster.getMachine(lostId).crashProcess();
