@@ -116,7 +116,7 @@ public record Event(
     return !Collections.disjoint(sources, other.sources);
   }
 
-  Event withUntil(long newUntilMillis, boolean newIsExpired) {
+  public Event withUntil(long newUntilMillis, boolean newIsExpired) {
     return new Event(key, sources, receipts, newUntilMillis, newIsExpired, content);
   }
 

@@ -2,6 +2,7 @@ package org.trackpicture.core.facts;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Separates the facts of this cluster from those of its federates. A federate is one source, with
@@ -35,15 +36,33 @@ public final class FederatedFacts {
         .reduce(0, Math::max);
   }
 
-  /** Returns the facts that were stated in this cluster, without a position. */
+  /**
+   * Returns the facts that this cluster has stated for the id and its aliases, without a position.
+   */
   public static TrackFacts selectOwnFacts(TrackFacts facts) {
+    Predicate<Scope> isOwn =
+        scope -> !scope.isFederated() && MergedFacts.isMerged(facts, scope.trackId());
     return new TrackFacts(
         null,
-        facts.sources().stream().filter(source -> !source.scope().isFederated()).toList(),
-        facts.amendments().stream().filter(amended -> !amended.scope().isFederated()).toList(),
-        facts.drops().stream().filter(drop -> !drop.scope().isFederated()).toList(),
-        facts.events().stream().filter(event -> !event.key().scope().isFederated()).toList(),
-        List.of());
+        facts.sources().stream().filter(source -> isOwn.test(source.scope())).toList(),
+        facts.amendments().stream().filter(amended -> isOwn.test(amended.scope())).toList(),
+        facts.drops().stream().filter(drop -> isOwn.test(drop.scope())).toList(),
+        facts.events().stream().filter(event -> isOwn.test(event.key().scope())).toList(),
+        facts.merges());
+  }
+
+  /**
+   * Returns the events as those of one id. An alias's removal could then end another id's alert, so
+   * the alerts that have ended are marked instead.
+   */
+  public static List<Event> flattenEvents(TrackFacts facts) {
+    return facts.events().stream().allMatch(event -> event.key().scope().equals(Scope.OWN))
+        ? facts.events()
+        : new AlertOrder(facts)
+            .expireEndedAlerts().stream()
+                .filter(event -> event.isAlert() || event.key().scope().equals(Scope.OWN))
+                .map(event -> event.moveEvent(scope -> Scope.OWN, Scope::getSourceName))
+                .toList();
   }
 
   /** Returns whether the two differ at most in the times at which sources have repeated a value. */

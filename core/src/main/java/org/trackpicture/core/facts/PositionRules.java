@@ -142,11 +142,7 @@ final class PositionRules {
     }
     if (!isExact
         && intervalMillis < getGoodPositionMillis(attributes)
-        // A cluster must have its own positions to export.
-        && !(Scope.isFederateSource(attributes.source())
-            && !Scope.isFederateSource(report.source()))
-        && (Kinematics.isCoarseCopy(precision, held, report)
-            || !isReportingSource(held, report, isReachable))) {
+        && mustWait(held, report, isReachable)) {
       return Verdict.KEEPS;
     }
     Accuracy accuracy = hysteresis.selectAccuracy(report, attributes.getAccuracy());
@@ -171,16 +167,28 @@ final class PositionRules {
             > memberState.getFacts(held, precision).getLastRemovalMillis();
   }
 
+  /**
+   * A live local source outranks a federate, so that a cluster has its own positions to export. If
+   * it is behind the course, the federate waits too, so that its next report is ahead.
+   */
+  private boolean mustWait(TrackState held, Request.Report report, boolean isReachable) {
+    boolean isImport = Scope.isFederateSource(report.source());
+    if (!isImport && Scope.isFederateSource(held.attributes().source())) {
+      return isReachable
+          && Kinematics.isBehindCourse(precision, held.observation(), report.observation());
+    }
+    return (isImport && isReachable && reportingSources.hasLiveLocalSource(report))
+        || Kinematics.isCoarseCopy(precision, held, report)
+        || !isReportingSource(held, report, isReachable);
+  }
+
   /** A confirmed relocation takes the track over too. */
   private boolean isReportingSource(TrackState held, Request.Report report, boolean isReachable) {
     return report.source().equals(held.attributes().source())
         || !MergedFacts.isMerged(
             held.attributes().facts().facts(), Scope.getAliasId(held.attributes().source()))
         || !isReachable
-        || (reportingSources.canTakeOver(held, report)
-            && (!Scope.isFederateSource(report.source())
-                || Scope.isFederateSource(held.attributes().source())
-                || reportingSources.hasCeased(held, report)));
+        || reportingSources.canTakeOver(held, report);
   }
 
   private boolean hasFix(TrackState held) {

@@ -131,14 +131,20 @@ final class ReportingSources {
                 candidate.previousWaypoint != null || reporting == null ? candidate : reporting));
   }
 
-  /** Returns whether the reporting source has missed two reports at the time of {@code report}. */
-  boolean hasCeased(TrackState held, Request.Report report) {
-    SourceHistory reporting =
-        Objects.requireNonNull(historiesByTrack.get(held.id())).get(held.attributes().source());
-    return reporting != null
-        && reporting.intervalMillis != 0
-        && precision.toMillis(report.observation().time() - held.observation().time())
-            > (OVERDUE_INTERVAL_COUNT + 1) * reporting.intervalMillis;
+  /** Returns whether a source of this cluster has not yet missed two reports at {@code report}. */
+  boolean hasLiveLocalSource(Request.Report report) {
+    for (Map.Entry<String, SourceHistory> entry :
+        historiesByTrack.getOrDefault(report.trackId(), Map.of()).entrySet()) {
+      long intervalMillis = entry.getValue().intervalMillis;
+      if (!Scope.isFederateSource(entry.getKey())
+          && precision.toMillis(report.observation().time() - entry.getValue().latest.time())
+              <= (intervalMillis == 0
+                  ? MAX_SCAN_MILLIS
+                  : (OVERDUE_INTERVAL_COUNT + 1) * intervalMillis)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -163,7 +163,7 @@ final class Exporter {
     }
     TrackFacts facts = TrackFacts.deriveFacts(state, cluster.settings());
     TrackFacts ownFacts = FederatedFacts.selectOwnFacts(facts);
-    if (ownFacts.equals(TrackFacts.NONE) || !hasPermittedMarkings(facts)) {
+    if (ownFacts.withMerges(List.of()).equals(TrackFacts.NONE) || !hasPermittedMarkings(facts)) {
       return Statement.RETRACTION;
     }
     // A filter on values that the federate has stated would let its imports and exports oscillate.

@@ -247,7 +247,7 @@ final class Importer {
       submittedCount += requests.size();
       cluster.counters().getCounter("federation_imported_updates").add(requests.size());
       cluster
-          .ingress()
+          .router()
           .submitRequests(
               clientId,
               Ingress.TIMEOUT_MILLIS,
@@ -320,12 +320,17 @@ final class Importer {
     entry.submittedAtMillis = nowMillis;
     return new Request.Facts(
         entry.id,
-        statement.createFacts(
-            source,
-            position,
-            entry.fieldMask,
-            entry.statedAtMillis,
-            cluster.settings().precision()));
+        statement
+            .createFacts(
+                source,
+                position,
+                entry.fieldMask,
+                entry.statedAtMillis,
+                cluster.settings().precision())
+            .joinFacts(
+                statement.isSupported()
+                    ? statement.createCorrections(held, Scope.ofSource(source))
+                    : TrackFacts.NONE));
   }
 
   /** Applies the quota to a track that the picture lacks. An alert can use twice as much. */

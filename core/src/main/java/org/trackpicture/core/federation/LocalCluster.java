@@ -8,7 +8,7 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
-import org.trackpicture.core.ingress.Ingress;
+import org.trackpicture.core.merge.AliasRouter;
 import org.trackpicture.core.replication.Dissemination;
 
 /** What a gateway uses of its own post. A federate reaches none of it directly. */
@@ -22,4 +22,4 @@ public record LocalCluster(
     Supplier<Roster> roster,
     LongSupplier clusterTime,
     Dissemination picture,
-    Ingress ingress) {}
+    AliasRouter router) {}

@@ -58,7 +58,7 @@ record Statement(
             ownFacts.drops().stream()
                 .filter(drop -> drop.scope().equals(Scope.OWN) && ownFacts.isInForce(drop))
                 .toList(),
-            ownFacts.events(),
+            FederatedFacts.flattenEvents(ownFacts),
             List.of()));
   }
 
@@ -147,9 +147,79 @@ record Statement(
         return false;
       }
     }
-    return held.amendments().containsAll(decisions.amendments())
+    Decisions amended = findDecisions(held, scope);
+    Decisions expected = findDecisions(decisions, scope);
+    return amended.affiliation() == expected.affiliation()
+        && Objects.equals(amended.label(), expected.label())
+        && findRemovedAlerts(held, scope).isEmpty()
         && (!hasAlert()
             || held.events().stream().anyMatch(event -> event.key().scope().equals(scope)));
+  }
+
+  /**
+   * Returns the facts that undo those of {@code held} which the federate no longer states, as after
+   * it has separated an alias. A join alone would keep them.
+   */
+  TrackFacts createCorrections(TrackFacts held, Scope scope) {
+    List<Event> events = new ArrayList<>();
+    List<Event> removed = findRemovedAlerts(held, scope);
+    for (Event event : held.events()) {
+      if (removed.contains(event)) {
+        events.add(event.withUntil(event.untilMillis(), true));
+      } else if (event.isExpired()
+          && decisions.events().stream()
+              .anyMatch(stated -> stated.key().equals(event.key()) && !stated.isExpired())) {
+        events.add(event.withUntil(event.untilMillis() + 1, false));
+      }
+    }
+    Decisions amended = findDecisions(held, scope);
+    Decisions expected = findDecisions(decisions, scope);
+    Decisions corrected =
+        new Decisions(
+            expected.affiliation(),
+            selectOrigin(
+                expected.affiliationOrigin(),
+                amended.affiliationOrigin(),
+                expected.affiliation() == amended.affiliation()),
+            expected.label(),
+            selectOrigin(
+                expected.labelOrigin(),
+                amended.labelOrigin(),
+                Objects.equals(expected.label(), amended.label())),
+            Origin.NONE);
+    return TrackFacts.NONE
+        .withEvents(List.copyOf(events))
+        .withAmendments(
+            corrected.equals(expected) ? List.of() : List.of(new Amendments(scope, corrected)));
+  }
+
+  private static Origin selectOrigin(Origin stated, Origin held, boolean haveEqualValues) {
+    return haveEqualValues || stated.isAfter(held)
+        ? stated
+        : new Origin(stated.operator(), held.decidedAtMillis() + 1);
+  }
+
+  /** A statement can omit an alert that a later one of its kind has replaced. */
+  private List<Event> findRemovedAlerts(TrackFacts held, Scope scope) {
+    return held.events().stream()
+        .filter(event -> event.isAlert() && !event.isExpired() && event.key().scope().equals(scope))
+        .filter(
+            event ->
+                decisions.events().stream()
+                    .noneMatch(
+                        stated ->
+                            stated.isAlert()
+                                && stated.key().kind() == event.key().kind()
+                                && stated.getStatedAtMillis() >= event.getStatedAtMillis()))
+        .toList();
+  }
+
+  private static Decisions findDecisions(TrackFacts facts, Scope scope) {
+    return facts.amendments().stream()
+        .filter(amendments -> amendments.scope().equals(scope))
+        .map(Amendments::decisions)
+        .findFirst()
+        .orElse(Decisions.NONE);
   }
 
   private static Object getUnknownValue(Field field) {

@@ -218,7 +218,7 @@ public final class Post {
                 localPost::getRoster,
                 membership::getClusterTimeMillis,
                 dissemination,
-                ingress),
+                aliasRouter),
             membership,
             messenger);
     new ForwardReceiver(clock, settings, messenger, localPost, membership, ownership, ingress)

@@ -68,6 +68,27 @@ class FederateSourceTest extends SequencedTrack {
   }
 
   @Test
+  void localSourceBehindTheCourseTakesOverWithItsNextReport() {
+    double lastLatitude = 0;
+    for (int step = 2; step < 12; step++) {
+      boolean isImport = step % 2 == 0;
+      double latitude = 54 + step * 0.0002 - (isImport ? 0 : 0.0003);
+      submitRequest(
+          new Request.Report(
+              ID,
+              SETTINGS
+                  .precision()
+                  .roundObservation(toMillis(step), latitude, 18, Double.NaN, 22, 0),
+              isImport ? FEDERATE : SENSOR,
+              HOSTILE,
+              Quality.NONE));
+      assertThat((double) getState().observation().latitude()).isGreaterThanOrEqualTo(lastLatitude);
+      lastLatitude = getState().observation().latitude();
+    }
+    assertThat(getAttributes().source()).isEqualTo(SENSOR);
+  }
+
+  @Test
   void versionShowsALocalRetractionThatAFederatesClaimHides() {
     submitRequest(createImport(1));
     submitRequest(createReport(2, Affiliation.HOSTILE, null));

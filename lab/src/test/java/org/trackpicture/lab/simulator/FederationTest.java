@@ -150,6 +150,49 @@ class FederationTest {
   }
 
   @Test
+  void aliasesEmergencyAndAmendmentFollowEachMergeAndSeparation() {
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    submitReport(alpha, "p", FRIEND);
+    submitReport(alpha, "q", FRIEND);
+    scheduler.runForMillis(2_000);
+    submitReport(alpha, "q", new Description(null, null, null, "b-a-o-tbl"));
+    amendAffiliation(alpha, "q", Affiliation.HOSTILE);
+    waitUntil(() -> isShown(bravo, "alpha:q") && getAttributes(bravo, "alpha:q").isAlert());
+    for (int round = 0; round < 2; round++) {
+      submitRequest(alpha, new Request.Merge("q", 0, createOrigin(), 0, "p"));
+      scheduler.runForMillis(20_000);
+      assertThat(getShownIds(bravo)).containsExactly("alpha:p");
+      assertThat(getAttributes(bravo, "alpha:p").isAlert()).isTrue();
+      assertThat(getAttributes(bravo, "alpha:p").getShownAffiliation())
+          .isEqualTo(Affiliation.HOSTILE);
+      submitRequest(alpha, new Request.Merge("q", 0, createOrigin(), 0, ""));
+      scheduler.runForMillis(20_000);
+      assertThat(getShownIds(bravo)).containsExactlyInAnyOrder("alpha:p", "alpha:q");
+      assertThat(getAttributes(bravo, "alpha:q").isAlert()).isTrue();
+      assertThat(getAttributes(bravo, "alpha:p").isAlert()).isFalse();
+      assertThat(getAttributes(bravo, "alpha:p").getShownAffiliation())
+          .isEqualTo(Affiliation.FRIEND);
+    }
+  }
+
+  @Test
+  void importThatIsAnAliasKeepsCrossingUntilItIsRetracted() {
+    connectClusters(FederatedWorkload.FILTER, Federate.Quota.DEFAULT);
+    submitReport(alpha, "unit", FRIEND);
+    submitReport(bravo, "a-twin", FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    submitRequest(bravo, new Request.Merge("alpha:unit", 0, createOrigin(), 0, "a-twin"));
+    waitUntil(() -> !isShown(bravo, "alpha:unit"));
+    submitReport(alpha, "unit", new Description(null, null, null, "b-a-o-tbl"));
+    waitUntil(() -> getAttributes(bravo, "a-twin").isAlert());
+    scheduler.runForMillis(20_000);
+    assertThat(getAttributes(bravo, "a-twin").isAlert()).isTrue();
+    assertThat(getShownIds(bravo)).containsExactly("a-twin");
+    submitRequest(alpha, workload.createReport(alpha, "unit", false, FRIEND));
+    waitUntil(() -> !getAttributes(bravo, "a-twin").isAlert());
+  }
+
+  @Test
   void handedOverTrackStaysOneSymbolAndSurvivesTheFirstClustersDrop() {
     connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
     for (int second = 0; second < 30; second++) {
