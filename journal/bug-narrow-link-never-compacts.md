@@ -24,6 +24,12 @@ second each second, for four reasons.
 **Tests.** `fullLinkNearTheRateOfARadioStaysFastAndCompactsWithinTenSeconds` and `forwardedEntriesDoNotStarveTheStreamOfANarrowLink` in
 `LagLimitTest`.
 
-**Still open.** At 1,100 kbit/s the lag peaks at 7 to 9 s, and again at each new try. At 1,000 kbit/s it peaks at 16 to 20 s, and then
-stays between 1 and 5 s. That post is also the standby of a log of 640 kbit/s, because placement counts updates and not their size.
-`LagLimitTest.narrowLinkCompactsInTime` is an expected failure.
+**Earlier detection.** A post waited for its lag because a first load also fills a link, and compaction does not shorten that. A shard's rate
+now counts as lasting once it has had two updates per track, over at least 0.5 s of as-of time. If the lasting rates exceed 80% of the link in two
+successive windows, the post changes at once. With one window, the backlog of a takeover could have passed for a rate. At 1,100 kbit/s, a second
+standby's peak lag fell from 13.4 s (seed 1; up to 16.8 s in others) to 6.0 to 6.4 s. With one standby it is 4.7 to 7.1 s. At 1,000 kbit/s it is
+4.8 to 15.9 s.
+
+**Still open.** The decision takes 2 s, and the subscription waits another round trip in case the link is falling to a radio's rate. The
+appends that were queued for the post then fill its link for up to 3 s, and delay the stream's handshake. Placement counts updates and not their
+size, so the post can also remain a first standby. `LagLimitTest.narrowLinkCompactsInTime` is an expected failure.

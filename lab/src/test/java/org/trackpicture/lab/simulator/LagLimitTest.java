@@ -215,9 +215,9 @@ class LagLimitTest {
   }
 
   @Test
-  void fullLinkOfASecondStandbyCompactsWithinFifteenSeconds() {
+  void fullLinkOfASecondStandbyCompactsWithinTenSeconds() {
     for (long seed = 1; seed <= 3; seed++) {
-      assertThat(measureNarrowLinkLagMillis(1_100, 2, 0, 30_000, seed)).isLessThan(15_000);
+      assertThat(measureNarrowLinkLagMillis(1_100, 2, 0, 30_000, seed)).isLessThan(10_000);
     }
   }
 

@@ -7,6 +7,7 @@ import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.replica.ShardPosition;
+import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.track.Generations;
 
 /** Measures the rate of each shard's log, and decides which links can carry all of them. */
@@ -30,6 +31,9 @@ final class LogRates {
   /** A shorter growth of the lag on a full link can be a burst. */
   private static final long MAX_LAG_GROWTH_MILLIS = 3_000;
 
+  /** After this many updates per track, a rate is no first load, and compaction would halve it. */
+  private static final int LASTING_UPDATES_PER_TRACK = 2;
+
   private static final class ShardRate {
     long byteCount;
 
@@ -44,6 +48,12 @@ final class LogRates {
 
     /** The rate of the entries by their as-of times, which a full link does not limit. */
     double writtenKbps;
+
+    /**
+     * The lower {@code writtenKbps} of the last two windows if the last had {@link
+     * #LASTING_UPDATES_PER_TRACK}, or 0. One window alone can hold the backlog of a takeover.
+     */
+    double lastingKbps;
 
     /** The mean lag of about the last 2 s. */
     double meanLagMillis;
@@ -98,13 +108,15 @@ final class LogRates {
     }
     sampleMillis = nowMillis;
     logs.forEach(log -> sampleEntries(rates.get(log.getShard()), log.getStore(), elapsedMillis));
-    logs.forEach(
-        log -> sampleWatermark(rates.get(log.getShard()), log.getShardReplica().getPosition()));
+    logs.forEach(log -> sampleWatermark(rates.get(log.getShard()), log.getShardReplica()));
     double updatesPerMillisecond =
         rates.stream().mapToDouble(rate -> rate.updatesPerMillisecond).sum();
     totalKbps = updatesPerMillisecond * BITS_PER_UPDATE;
     int linkKbps = view.getLinkKbps(view.getLocalPostId());
-    boolean isFallingBehind = sampleLagGrowth(linkKbps, elapsedMillis, nowMillis);
+    boolean isFallingBehind =
+        sampleLagGrowth(linkKbps, elapsedMillis, nowMillis)
+            || rates.stream().mapToDouble(rate -> rate.lastingKbps).sum()
+                > RESUMPTION_LINK_SHARE * linkKbps;
     if (isOverloaded) {
       boolean isRecent = nowMillis - overloadStartMillis < MEASURED_SIZE_RETENTION_MILLIS;
       double bitsPerUpdate = isRecent ? overloadBitsPerUpdate : BITS_PER_UPDATE;
@@ -164,10 +176,18 @@ final class LogRates {
   }
 
   /** Watermarks and as-of times show the rate of updates even to a post that skips most of them. */
-  private static void sampleWatermark(ShardRate rate, ShardPosition position) {
+  private static void sampleWatermark(ShardRate rate, ShardReplica replica) {
+    ShardPosition position = replica.getPosition();
     long elapsedMillis = position.asOfMillis() - rate.windowStart.asOfMillis();
-    // A relay announces watermarks only every few seconds.
-    if (elapsedMillis >= EntryStore.RETENTION_MILLIS / 2) {
+    boolean isLasting =
+        position.watermark() - rate.windowStart.watermark()
+            > (long) LASTING_UPDATES_PER_TRACK * replica.getEntries().size();
+    // Without entries a window is long, because a relay announces watermarks only rarely.
+    if (elapsedMillis
+        >= (isLasting && rate.recentKbps > 1
+            ? SAMPLE_INTERVAL_MILLIS
+            : EntryStore.RETENTION_MILLIS / 2)) {
+      double previousKbps = rate.writtenKbps;
       if (Generations.getGeneration(position.watermark())
           == Generations.getGeneration(rate.windowStart.watermark())) {
         rate.updatesPerMillisecond =
@@ -175,6 +195,7 @@ final class LogRates {
         rate.writtenKbps =
             (double) (rate.byteCount - rate.windowStartByteCount) * Byte.SIZE / elapsedMillis;
       }
+      rate.lastingKbps = isLasting ? Math.min(previousKbps, rate.writtenKbps) : 0;
       rate.windowStart = position;
       rate.windowStartByteCount = rate.byteCount;
     }
