@@ -9,6 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -64,39 +65,46 @@ final class HazardousExecutionsTest {
     assertThat(script.getGrant().generation()).isZero();
   }
 
+  /** The owner is no voter, so that it can stay cut off while the wiped voter starts. */
   @Test
   void voteOfWipedVoterDoesNotDecideSecondGrant() {
-    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
-    Machine wipedVoter = script.others.get(0);
-    Machine lateVoter = script.others.get(1);
-    script.isolateMachines(script.owner);
+    List<LinkClass> links = Collections.nCopies(6, LinkClass.SATELLITE);
+    ScriptedCluster script =
+        ScriptedCluster.createPairs(
+            new ClusterLayout(links, 5, 1, 1, ClusterLayout.DEFAULT_EXPIRY_MILLIS, 10, 100), 1);
+    int shard = script.cluster.settings.shardMap().getShard("p5/track");
+    Grant first = script.cluster.getGrant(shard);
+    Machine owner = script.cluster.getMachine(5);
+    Machine standby = script.cluster.getMachine(first.standby().postId());
+    Machine wipedVoter = script.cluster.getMachine((standby.postId + 1) % 5);
+    Machine lateVoter = script.cluster.getMachine((standby.postId + 2) % 5);
+    script.isolateMachines(owner);
     script.runUntil(
         "the standby seals",
-        () -> ScriptedCluster.getStatus(script.standby).counters().containsKey("sealed_epochs"));
-    script.isolateMachines(script.standby, wipedVoter);
-    script.runForMillis(2000);
+        () -> ScriptedCluster.getStatus(standby).counters().containsKey("sealed_epochs"));
+    // The standby proposes once its candidate's acknowledgement, which is on its way, has arrived.
+    script.addCut(
+        (senderId, receiverId) -> senderId == standby.postId && receiverId != wipedVoter.postId);
+    script.runForMillis(400);
+    script.isolateMachines(standby, wipedVoter);
+    script.runForMillis(1600);
     // The standby holds two of the three votes that it needs, and one of them is now forgotten.
     script.cluster.network.removeAllCuts();
-    script.isolateMachines(script.standby);
+    script.isolateMachines(owner);
+    script.isolateMachines(standby);
     wipedVoter.crashProcess();
     wipedVoter.disk.restoreRecords(List.of());
     wipedVoter.startProcess();
     script.runForMillis(2500);
-    assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
+    assertThat(script.cluster.getGrant(shard)).isEqualTo(first);
 
     script.cluster.network.removeAllCuts();
-    script.isolateMachines(script.standby, lateVoter);
+    script.isolateMachines(standby, lateVoter);
     script.runForMillis(15_000);
 
-    assertThat(script.getGrant().epoch()).isGreaterThan(script.initialEpoch);
-    assertThat(script.getGrant().owner().postId()).isEqualTo(script.owner.postId);
-    assertThat(
-            ScriptedCluster.getStatus(script.standby)
-                .shards()
-                .get(ScriptedCluster.SHARD)
-                .grant()
-                .epoch())
-        .isEqualTo(script.initialEpoch);
+    assertThat(script.cluster.getGrant(shard).epoch()).isGreaterThan(first.epoch());
+    assertThat(script.cluster.getGrant(shard).owner().postId()).isEqualTo(owner.postId);
+    assertThat(ScriptedCluster.getStatus(standby).shards().get(shard).grant()).isEqualTo(first);
     script.healAndConverge();
   }
 
