@@ -71,6 +71,9 @@ The stall of 6.9 s [was a bug](bug-area-jamming-stalls.md).
 Eleven patches in `lab/planted-bugs` break one rule each, and seeds or `ReplicaGroupTest` find them. Two more were not found in 120 seeds, because a second
 safeguard hides each: a notice after the next grant, and a lower log that replaces a higher one. `RolesTest` finds those.
 
+A later run of all 19 patches, with the scripted tests and 300 seeds, missed `no-incarnation-vector`. `voteOfWipedVoterDoesNotDecideSecondGrant`
+had become vacuous: its cut now came between the standby's copy and its proposal. With a new script it finds the bug again.
+
 ## Changed tests
 
 | Change | Tests |
@@ -78,7 +81,8 @@ safeguard hides each: a notice after the next grant, and a lower log that replac
 | Deleted with their classes | `LogSearchTest`, `LongLineageTest`, `SnapshotReferenceTest`, `ShardMemberTest`, `SnapshotBackpressureTest`. `RestartedLogsTest`, `GrantTest` and `ShardSenderTest` cover the successors. |
 | Run with `standby_count = 1`, because their script needs the loss of a whole group or names one standby | All or some of `ClusterChangesTest`, `ControlTrafficTest`, `CopiedDisksTest`, `DegradedOwnerTest`, `DuplicateProcessTest`, `FencedResultsTest`, `ForcedRosterTest`, `FullDiskStartTest`, `HazardousExecutionsTest`, `LagLimitTest`, `LostStandbyTailTest`, `OutdatedRosterTest`, `RestartWithoutPartnerTest`, `RestorationTest`, `RetainedDropTest`, `ReturningPostTest`, `SmallClusterTest`, `SoleVoterTest`, `StalledVoterTest`, `StandbyLagTest`, `StandbyLossTest`, `StoredPictureLagTest`, `WrongClocksTest` |
 | Expect another successor, epoch or transfer | `ClusterChangesTest`, `ControlTrafficTest`, `DegradedLinksTest`, `HazardousExecutionsTest`, `PeerInputTest`, `ConversionTest`, `ReconfigurationTest` (was `SuccessionTest`), `RelayFailureTest`, `SealNoticeTest`, `ShardTransferTest`, `SlowMemberTest`, `StandbyLagTest`, `TakeoverTimeTest` |
-| Keep their bound with `standby_count = 1`, and have a wider one with 2 | `DegradedLinksTest` (lag 10 and 12 s), `LagLimitTest` (10 and 15 s), `LogReplicationLoadTest` (85 and 90% of the uplink), `PlacementTest` (settled in 40 and 60 s; byte ratio 2.0 and 2.5), `RadioPartitionTest` (grants known in 3.5 and 5 s) |
+| Keep their bound with `standby_count = 1`, and have a wider one with 2 | `PlacementTest` (byte ratio 2.0 and 2.5; it measures 2.05) |
+| Had a wider bound with 2, and have their old one again | `DegradedLinksTest` and `LagLimitTest` (lag 10 s), `LogReplicationLoadTest` (85% of the uplink), `PlacementTest` (settled in 40 s), `RadioPartitionTest` (grants known in 3.5 s) |
 | No longer expected to fail | The tests of `crash-without-partner`, `pair-cut-off-together`, `gray-failure-takeover`, `post-lost-during-move` and `unpublished-updates` |
 
 ## At full scale

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
@@ -123,8 +122,8 @@ class DegradedLinksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 10000", "2, 12000"})
-  void pictureFlowsAgainWithoutTheBacklogOfTheRateDrop(int standbyCount, long maxLagMillis) {
+  @ValueSource(ints = {1, 2})
+  void pictureFlowsAgainWithoutTheBacklogOfTheRateDrop(int standbyCount) {
     LoadedCluster loaded = startCluster(LinkClass.LONG_SATELLITE, 8, 6_000, standbyCount);
     Machine degraded = loaded.cluster.getMachine(2);
     List<Grant> keptGrants =
@@ -139,7 +138,7 @@ class DegradedLinksTest {
     long startTotalCount = loaded.getResultCounts(degraded).getTotalCount();
     loaded.runForMillis(8_000);
 
-    assertThat(loaded.lagMeter.getLagMillis(degraded).getMaxValue()).isLessThan(maxLagMillis);
+    assertThat(loaded.lagMeter.getLagMillis(degraded).getMaxValue()).isLessThan(10_000);
     ResultCounts results = loaded.getResultCounts(degraded);
     assertThat(results.unknownCount - startUnknownCount)
         .isLessThan((results.getTotalCount() - startTotalCount) / 5);

@@ -170,9 +170,8 @@ class LogReplicationLoadTest {
 
   /** The owner sends each entry to each standby. */
   @ParameterizedTest
-  @CsvSource({"1, 0.85", "2, 0.9"})
-  void forwardersCarryAShardThatExceedsItsStandbysUplinkAlsoIfOneIsLost(
-      int standbyCount, double maxUplinkShare) {
+  @ValueSource(ints = {1, 2})
+  void forwardersCarryAShardThatExceedsItsStandbysUplinkAlsoIfOneIsLost(int standbyCount) {
     LinkClass linkClass = new LinkClass("narrow", 3_000, 150, 0.005);
     LoadedCluster loaded = startCluster(linkClass, standbyCount);
     Machine owner = loaded.cluster.getMachine(0);
@@ -202,7 +201,7 @@ class LogReplicationLoadTest {
             machine ->
                 (double) (machine.uplink.getTransmittedBytes() - startBytes.get(machine.postId))
                     / capacityBytes)
-        .allMatch(share -> share <= maxUplinkShare);
+        .allMatch(share -> share <= 0.85);
 
     int standbyId = loaded.cluster.getGrant(shard).standby().postId();
     loaded.cluster.getMachine(standbyId == 1 ? 2 : 1).crashProcess();

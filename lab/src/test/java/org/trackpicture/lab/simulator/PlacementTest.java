@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
@@ -20,13 +21,13 @@ class PlacementTest {
   private static final LinkClass LINE_OF_SIGHT = new LinkClass("LINE_OF_SIGHT", 8_000, 30, 0.005);
 
   @ParameterizedTest
-  @CsvSource({"1, 40000", "2, 60000"})
-  void everyPairGetsALowDelayPostAndThenStays(int standbyCount, int settlingMillis) {
+  @ValueSource(ints = {1, 2})
+  void everyPairGetsALowDelayPostAndThenStays(int standbyCount) {
     List<LinkClass> links = new ArrayList<>(Collections.nCopies(4, LinkClass.LONG_SATELLITE));
     links.addAll(List.of(LINE_OF_SIGHT, LINE_OF_SIGHT, LINE_OF_SIGHT, RADIO));
     LoadedCluster loaded =
         new LoadedCluster(links, Precision.STANDARD, 1_500, 500, standbyCount, 1);
-    loaded.runForMillis(settlingMillis);
+    loaded.runForMillis(40_000);
     List<Grant> grants = loaded.getGrants();
 
     loaded.runForMillis(60_000);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.PostStatus;
@@ -99,9 +101,10 @@ class RadioPartitionTest {
     }
   }
 
-  @Test
-  void radiosWithAQuorumKnowEveryNewGrantOfPairsInTime() {
-    LoadedCluster loaded = startCluster(3, 9, 1_000, 200, 1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void radiosWithAQuorumKnowEveryNewGrantInTime(int standbyCount) {
+    LoadedCluster loaded = startCluster(3, 9, 1_000, 200, standbyCount);
     List<Machine> radios = isolateRadios(loaded);
 
     loaded.runForMillis(3_500);
