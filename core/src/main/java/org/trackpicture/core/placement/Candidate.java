@@ -20,28 +20,6 @@ public record Candidate(
     Set<Integer> preferredIds,
     int relayId,
     String site) {
-  /** Creates a post that has no site. */
-  public Candidate(
-      Health health,
-      boolean radio,
-      int linkKbps,
-      int delayMillis,
-      int lossPercent,
-      String failureDomain,
-      Set<Integer> preferredIds,
-      int relayId) {
-    this(
-        health,
-        radio,
-        linkKbps,
-        delayMillis,
-        lossPercent,
-        failureDomain,
-        preferredIds,
-        relayId,
-        "");
-  }
-
   /** Whether a post can hold roles. */
   public enum Health {
     STABLE,

@@ -312,17 +312,17 @@ public final class Dissemination {
     streams.setFailoverListener(listener);
   }
 
-  /** Returns this post's relay, or -1. */
-  /** Returns the number of tracks and tombstones in the replica. */
   /** {@code listener} gets each new state of the replica. */
   public void setChangeListener(Consumer<TrackState> listener) {
     changeListener = listener;
   }
 
+  /** Returns the number of tracks and tombstones in the replica. */
   public int getEntryCount() {
     return replica.getEntryCount();
   }
 
+  /** Returns this post's relay, or -1. */
   public int getRelayId() {
     return streams.getRelayId();
   }
@@ -384,12 +384,12 @@ public final class Dissemination {
     return restorationTracker;
   }
 
-  /** Returns the source of the records that the host must store. */
   /** See {@link Replica#getTotalWeight}. */
   public int getTotalWeight() {
     return replica.getTotalWeight();
   }
 
+  /** Returns the source of the records that the host must store. */
   public StoredPicture getStoredPicture() {
     return storedPicture;
   }

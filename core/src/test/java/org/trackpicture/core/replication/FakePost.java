@@ -205,7 +205,8 @@ public final class FakePost implements ClusterView, PictureListener {
                         0,
                         "",
                         Set.of(),
-                        getRelayId(post.id)))
+                        getRelayId(post.id),
+                        ""))
             .toList();
     ShardDemand shard = new ShardDemand(0, 0, 1, Plan.NO_POST, 0, true);
     return PlacementPolicy.computePlan(
