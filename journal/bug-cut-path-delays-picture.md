@@ -33,3 +33,19 @@ most 4.1 s). `LagLimitTest.twoPostsWithALongDelayChangeAddresses` is an expected
 
 **On real posts.** K66's script still failed with the patch, on four cores that tests also used. Two of its three cuts gave 1.7 s at fast
 posts, and a second run had 4.2 s. The script also counts a saved withdrawal of a dropped track as an update that is never shown.
+
+## With replica groups
+
+Among five posts, a cut now often separates the two standbys of a shard, and the next grant makes the second one its publisher. These are the longest
+lags of the test's ten seeds, at `faf25d15`. The patch applies to that commit, and holds the first two changes.
+
+| Variant | Seeds within 2 s | Their lag | The others |
+| --- | --- | --- | --- |
+| The product | 3 | 1.8 to 1.9 s | 2.4 to 4.3 s |
+| The second subscription | 5 | 1.8 to 1.9 s | 2.4 to 4.3 s |
+| A follower also subscribes at a proposed first standby while its primary still delivers | 5 | 1.3 s | 2.4 to 3.7 s |
+| It also keeps its substitute until a new primary has delivered | 5 | 1.3 s | The same |
+
+In the traced seeds, the late post is the member that the grant removes, and its path to the new publisher is the cut one. As the first standby it
+follows nobody once a detour makes its partner heard again, and it probably learns the grant over that detour too. The next step is to let it follow a
+substitute while a partner is reached only indirectly. The other simulator tests were not run with the patch.
