@@ -1,0 +1,41 @@
+# The multi-sensor scenario
+
+## Decisions
+
+- **The truth is drawn again.** Objects depend only on the seed and their number, so the analysis recomputes every true position, and the history holds none.
+- **Each sensor has its own credential,** because a source is a credential. The 24 sensors are at fast posts, and a quarter state no velocity.
+- **Groups are hard on purpose.** The members of a formation, lane or crossing have one domain, affiliation and altitude, and no label. Each draws its own
+  sensors, so some have none in common.
+- **The error of one sensor alone** is the mean over the object's sensors of their last answered report. Both errors include the age.
+- **Symbols per object** is the mean over the whole measured time, not the final value, so slow merging counts.
+- The checker allows three unchanged versions for each related id, and a `superseded` result behind another sensor's recent position. Both apply only to this load.
+
+## Figures
+
+These are from the simulator, with all 24 posts and 10,000 objects. No run of that size was made on real processes. Four real posts with 600 objects and a
+lost post had no violation.
+
+```sh
+./trackpicture lab simulate-scenario scenarios/multi-sensor.toml --seed 102 --out DIR
+```
+
+| Figure | Seed 101 (before the second fix below) | 102 | 103 | Target |
+| --- | --- | --- | --- | --- |
+| Violations | **24** | 0 | 0 | 0 |
+| Backward steps | 0.037% | 0.062% | 0.057% | 0.1% |
+| Position error; with one sensor, m | 445; 528 | 505; 552 | 466; 550 | No greater |
+| Aircraft with an address and two symbols after three scans | 0 | 0 | 0 | 0 |
+| Symbols per object | 1.072 | 1.089 | 1.090 | 1.1 |
+| Symbols with two objects | 0.030% | 0.040% | 0.079% | 0.1% |
+| Radio saved-to-shown p99, s | 1.7 | 11.2 | 5.1 | |
+| Radio wire bits per update | 37 | 78 | 60 | |
+
+Over only the first minute after the warm-up, seed 2 had 1.21 symbols per object, because about 13,000 merges start at once. With seed 102 they filled the radios
+for 150 s, which were up to 26 s behind and said so. After that a radio carried about 70 bits per update, six times as many as in `brigade`. The cause was not traced.
+Submit-to-shown p99 is 8 to 11 s by its definition: another source's report counts as shown only with the reporting source's next scan.
+
+## What it found
+
+- A merge rounded the alias's position a second time, so the primary could show a value a whole standard deviation from any report. Fixed.
+- When a primary became an alias itself within seconds, a lagging radio held the first alias for longer than its stated lag. These are the 24 violations. Fixed.
+- A simulated console never learned of a drop during its post's outage. No earlier scenario had one.
