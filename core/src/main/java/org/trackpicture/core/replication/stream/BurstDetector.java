@@ -10,8 +10,8 @@ import org.trackpicture.core.track.TrackState;
 /**
  * Finds the creations and drops of a sensor that makes more of them than a radio can carry. It
  * counts by the time of the observation, so the changes of a long outage are no burst when they
- * arrive at once. Nor is the first load of a picture that has one sensor: deferring it would protect
- * only that sensor's own updates, which a backlog compacts.
+ * arrive at once. Nor is the first load of a picture that has one sensor: deferring it would
+ * protect only that sensor's own updates, which a backlog compacts.
  */
 final class BurstDetector {
   /** This many new tracks with long ids take half of a radio. */
@@ -52,6 +52,6 @@ final class BurstDetector {
     int count = counts.merge(new Key(source, state.dropped(), second), 1, Integer::sum);
     int previousCount = counts.getOrDefault(new Key(source, state.dropped(), second - 1), 0);
     return Math.max(count, previousCount) > MAX_COUNT_PER_SECOND
- && (state.dropped() || nowMillis >= firstLoadEndMillis);
+        && (state.dropped() || nowMillis >= firstLoadEndMillis);
   }
 }
