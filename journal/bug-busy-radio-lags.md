@@ -18,7 +18,8 @@ Only fast posts send them: between radios they lengthened a takeover to 5.05 s i
 **Still open.** A full link has no room for repairs, and drains the backlog of a relay's loss slowly. Lanes, and repairs that displace
 data, were built earlier and rejected (`experiments/radio-loss/`). `lag_ms` states the delay.
 
-**Test.** `LagLimitTest.relayOfABusyRadioIsLost` is an expected failure. `busyRadioLosesDatagrams` passes since the second standby
-[sends lazily](radio-room.md).
+**Test.** `LagLimitTest.relayOfABusyRadioIsLost` is an expected failure. It has 2.3 to 2.7 s, against about 2.1 s for the silence, the backup's
+request and the first sweep on its geostationary links. `busyRadioLosesDatagrams` passes with [longer repair windows](radio-room.md), which also
+records what shortened the first load.
 The late watched tracks of `resync-storm` were not reproduced:
 in `watchedTrackIsCurrentAfterAnOutageOfARadio`, which is much smaller, one takes 0.4 s.

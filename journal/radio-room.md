@@ -47,6 +47,8 @@ both scenarios**: it takes about 60 s, as does the warm-up.
 - Sorting lowers the brigade's ids from 19 to 11 bits. By itself it ended the field's first load about 2.5 s sooner.
 - The separate sweeps cost 4% of the p99 under `brigade-radar`, so a lasting overload has none.
 - Repairs on a long path cover 900 instead of 420 ms. The longest lag of `LagLimitTest.busyRadioLosesDatagrams` over six seeds fell from 2.35 to 1.86 s.
+  The last change brought 2.3 s back. Repairs that were owed from the first load then filled the link, so a rise of the delay looked like a queue and
+  lowered the rate. A long path now owes at most one repair, and twelve seeds have 1.23 to 1.90 s.
 
 | Replay, saved-to-shown p99 of all and of watched tracks | Before | After |
 | --- | --- | --- |
