@@ -62,3 +62,21 @@ The cost is after the return of the fast posts. In that short run, the radios' p
   radio, so it applies only where the radios are the quorum.
 
 `RadioBrigadeTest` passes again with seed 2. Seed 7 still stalls one shard for 5.6 s, while the new streams fill the links.
+
+**The whole scenario shows a trade-off, which that short run had hidden.** These are simulated runs of `radio-brigade` at full scale, with
+`--warmup 25 --duration 120`. The stalls over 5 s are counted at the jam, at the partition and at its end.
+
+| Second standby | Seed | Stalls | Longest | Failed in the partition | Fast p99 |
+| --- | --- | --- | --- | --- | --- |
+| A radio, as in the product | 1 | 3, 4, 28 | 12.4 s | 1.6% | 5.9 s |
+| A radio, with the patch below | 1 | 3, 4, 14 | 16.2 s | 1.5% | 6.1 s |
+| A radio, with the patch below | 2 | 1, 0, 19 | 14.8 s | 0.06% | 9.1 s |
+| A fast post | 1 | 2, 9, 10 | 8.1 s | 0.25% | 3.6 s |
+| A fast post | 2 | 1, 20, 20 | 10.7 s | 1.9% | 3.2 s |
+
+The second radio removes most stalls of the partition, and lengthens those of the return. Every commit then waits for a path between two radios,
+whose links the relays' new streams fill: one notice took 7.4 s. No test covers the return or the jam's 9.5 s. The next step is to trace why the log's
+channel waits that long on such a path. If that cannot be fixed, a fast second standby may be the better default.
+
+`experiments/radio-return-moves.patch`, on `6bdec99d`, avoids two kinds of needless move at the return: to a group of three radios, and away from a radio that
+is a member already. With seed 1 it removed the six false takeovers. Only these scenario runs have tested it.

@@ -54,17 +54,21 @@ eight time constants follow from others.
   took up to 6.5 s with `standby_count = 1` (measured before the vote was delegated), and [radios](bug-radio-majority-stalls.md) miss the bound by more than before.
 - A second standby whose link cannot carry the logs lags by 10.8 s before it gets compacted streams, against under 10 s as a follower.
 
-`lab simulate-scenario --scale 0.03`, one seed each, with `standby_count` 1 and 2. At that load, notices are much of the traffic.
+Simulated runs of seed 1, with `standby_count` 1 and 2. They use `--scale 0.1`, except for `radio-brigade`, so they fill no fast link. The warm-up is 25 s. The
+load lasts 50 s in the first two rows, and 120 s in the others.
 
-| Scenario | Submit to shown, p50 | p99 | Longest stall | Failed reports | Busiest satellite uplink |
-| --- | --- | --- | --- | --- | --- |
-| `brigade` | 666, 676 ms | 1.03, 1.03 s | 2.3, 2.5 s | 0.03, 0.03% | 4.6, 7.0% |
-| `double-loss` | 663, 699 ms | 1.77, 1.85 s | 6.0, 3.7 s | 0, 0 | 13, 16% |
-| `area-jamming` | 687, 731 ms | 42, 2.3 s | 60, 6.9 s | 4.5, 2.9% | 12, 16% |
+| Scenario | Submit to shown at fast posts, p50 | p99 | Longest stall | Failed reports of healthy posts | Busiest fast uplink | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `brigade` | 685, 695 ms | 1.13, 1.28 s | 2.2, 2.1 s | 0, 0 | 8.6, 12% | 0, 0 |
+| `field` | 618, 652 ms | 1.88, 1.60 s | 3.4, 2.4 s | 0.003%, 0 | 22, 29% | 0, 0 |
+| `double-loss` | 717, 721 ms | 2.92, 2.13 s | 3.8, 3.9 s | 0.07, 0.05% | 36, 43% | 0, 0 |
+| `area-jamming` | 734, 932 ms | 21.7, 2.78 s | 27, 5.15 s | 2.7, 0.01% | 25, 34% | 0, 1 |
+| `radio-brigade` | 1.37, 1.49 s | 3.40, 5.88 s | 7.4, 12.4 s | 2.4, 6.4% | 8.5, 8.4% | 10, 35 |
 
-The stall of 6.9 s [was a bug](bug-area-jamming-stalls.md).
+Pairs do better in [`radio-brigade`](bug-radio-majority-stalls.md). The violation of `area-jamming` is a stall of 5.15 s in a radio's home shard. Its group kept
+committing meanwhile, so the reports were delayed on their way to the owner; that was not traced further.
 
-`core/ownership` is not smaller: about 6,270 lines, against 6,208 before.
+Without the track rules, which have moved to other packages, `core/ownership` is not smaller: 6,445 lines, against 6,208 in 0.3.0. With them it had 9,382.
 
 ## Planted bugs
 
@@ -87,7 +91,12 @@ had become vacuous: its cut now came between the standby's copy and its proposal
 
 ## At full scale
 
-[Performance](../docs/performance.md) compares this version with 0.3.0 on real processes. `brigade` is slower at radios, and `field` has 23 to 46
-stalls of over 5 s per run. Neither was traced, no test shows them, and `standby_count = 1` was not run there, so the share of the second standby is
-unknown. In `field`, the satellite uplinks peak at 97 to 99.5% in both versions, and an owner now sends each update twice. The simulated runs
-above, at a scale of 0.03, fill no link, and so showed neither.
+A simulated second of the full `field` load takes about seven seconds of one processor, so these runs have a warm-up of about 20 s and fewer, shorter faults.
+
+| Scenario | Faults | Result |
+| --- | --- | --- |
+| `area-jamming` | Four positions in 52 s | No violation and no false takeover; 0.19% of the healthy posts' reports failed |
+| `mass-takeover` | Four in 80 s | No violation and no false takeover; takeover 1.9 s, replacement of a standby 3.3 s |
+| `gray-failures` | Six in 100 s | No stall over 4 s. The post with a twentieth of a core missed 197 results. Two false takeovers came from a rule that now applies only to a quorum of radios. |
+
+`chaos` and `degraded-links` were not run, and none of these ran on real processes. [Performance](../docs/performance.md) has `field` on real processes.
