@@ -51,20 +51,6 @@ public final class FederatedFacts {
         facts.merges());
   }
 
-  /**
-   * Returns the events as those of one id. An alias's removal could then end another id's alert, so
-   * the alerts that have ended are marked instead.
-   */
-  public static List<Event> flattenEvents(TrackFacts facts) {
-    return facts.events().stream().allMatch(event -> event.key().scope().equals(Scope.OWN))
-        ? facts.events()
-        : new AlertOrder(facts)
-            .expireEndedAlerts().stream()
-                .filter(event -> event.isAlert() || event.key().scope().equals(Scope.OWN))
-                .map(event -> event.moveEvent(scope -> Scope.OWN, Scope::getSourceName))
-                .toList();
-  }
-
   /** Returns whether the two differ at most in the times at which sources have repeated a value. */
   static boolean haveEqualStatements(TrackFacts first, TrackFacts second) {
     return removeTimes(first).equals(removeTimes(second));

@@ -131,7 +131,7 @@ final class ReportingSources {
                 candidate.previousWaypoint != null || reporting == null ? candidate : reporting));
   }
 
-  /** Returns whether a source of this cluster has not yet missed two reports at {@code report}. */
+  /** Returns whether a source of this cluster is not yet overdue at {@code report}. */
   boolean hasLiveLocalSource(Request.Report report) {
     for (Map.Entry<String, SourceHistory> entry :
         historiesByTrack.getOrDefault(report.trackId(), Map.of()).entrySet()) {
@@ -140,7 +140,7 @@ final class ReportingSources {
           && precision.toMillis(report.observation().time() - entry.getValue().latest.time())
               <= (intervalMillis == 0
                   ? MAX_SCAN_MILLIS
-                  : (OVERDUE_INTERVAL_COUNT + 1) * intervalMillis)) {
+                  : OVERDUE_INTERVAL_COUNT * intervalMillis)) {
         return true;
       }
     }

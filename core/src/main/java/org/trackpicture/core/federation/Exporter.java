@@ -167,8 +167,7 @@ final class Exporter {
       return Statement.RETRACTION;
     }
     // A filter on values that the federate has stated would let its imports and exports oscillate.
-    TrackView ownView =
-        TrackView.computeView(ownFacts.withMerges(facts.merges()), cluster.settings());
+    TrackView ownView = TrackView.computeView(ownFacts, cluster.settings());
     Attributes filtered =
         ownFacts.sources().isEmpty()
             ? attributes

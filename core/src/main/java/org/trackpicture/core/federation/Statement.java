@@ -58,7 +58,7 @@ record Statement(
             ownFacts.drops().stream()
                 .filter(drop -> drop.scope().equals(Scope.OWN) && ownFacts.isInForce(drop))
                 .toList(),
-            FederatedFacts.flattenEvents(ownFacts),
+            ownFacts.events(),
             List.of()));
   }
 

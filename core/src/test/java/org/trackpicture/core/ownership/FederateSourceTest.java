@@ -53,7 +53,7 @@ class FederateSourceTest extends SequencedTrack {
   }
 
   @Test
-  void localSourceTakesOverAtOnceAndYieldsAfterTwoMissedReports() {
+  void localSourceTakesOverAtOnceAndYieldsOnceItIsOverdue() {
     submitRequest(createImport(1));
     submitRequest(createImport(2));
     for (int second = 3; second < 8; second++) {
@@ -61,9 +61,9 @@ class FederateSourceTest extends SequencedTrack {
       submitRequest(createImport(second + 0.5));
       assertThat(getAttributes().source()).isEqualTo(SENSOR);
     }
-    submitRequest(createImport(9));
+    submitRequest(createImport(8.4));
     assertThat(getAttributes().source()).isEqualTo(SENSOR);
-    submitRequest(createImport(10));
+    submitRequest(createImport(8.6));
     assertThat(getAttributes().source()).isEqualTo(FEDERATE);
   }
 
