@@ -80,7 +80,7 @@ limit of 10% there.
 | ms | Federated p50 | p99 | Maximum | Failover | Convergence |
 | --- | --- | --- | --- | --- | --- |
 | Handover after two missed reports | 2,237 | 3,425 | 11,305 | 3,415 | 2,925 |
-@ROW@
+| Handover after one | 2,239 | 2,602 | 8,314 | 3,160 | 2,765 |
 
 `corps-federated` ran in the simulator with all 240 posts, at scale 0.02 and for 30 s, before the handover was shortened. No brigade had a violation. The failover took
 3,940 ms, and the federated p50 2,274 ms. The loss of a post sets the p99s of so short a run: 8,259 ms across clusters, and 1,537 to 1,724 ms for own tracks.
