@@ -1,6 +1,8 @@
 package org.trackpicture.core.facts;
 
 import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Origin;
 
@@ -84,7 +86,21 @@ public record MergeState(
         primaryPosition);
   }
 
-  MergeState withPrimaryPosition(Position position) {
+  /**
+   * Only an owner needs {@code primaryPosition}, so a change of it alone is no change for posts.
+   */
+  static boolean haveEqualPhases(List<MergeState> first, List<MergeState> second) {
+    return first.size() == second.size()
+        && IntStream.range(0, first.size())
+            .allMatch(
+                index ->
+                    first
+                        .get(index)
+                        .withPrimaryPosition(null)
+                        .equals(second.get(index).withPrimaryPosition(null)));
+  }
+
+  MergeState withPrimaryPosition(@Nullable Position position) {
     return new MergeState(
         aliasId, primaryId, startedAtMillis, phase, origin, isSeparatedByOperator, position);
   }

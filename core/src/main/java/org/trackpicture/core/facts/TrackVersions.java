@@ -55,7 +55,7 @@ public final class TrackVersions {
     boolean keepsFacts =
         held != null
             && view.equals(before.view())
-            && facts.merges().equals(before.getMerges())
+            && MergeState.haveEqualPhases(facts.merges(), before.getMerges())
             && (position.enteredAtMillis() == 0
                 || position.enteredAtMillis() == before.lineage().enteredAtMillis())
             && (view.isLive() || facts.getDroppedAtMillis(Scope.OWN) == before.getDroppedAtMillis())

@@ -121,7 +121,10 @@ public final class MergeCoordinator {
   }
 
   private @Nullable Request findNextStep(TrackState alias, MergeState merge) {
-    String primaryId = index.resolveId(merge.primaryId());
+    // A primary that is being separated from its own primary takes new aliases itself.
+    TrackState named = index.findTrack(merge.primaryId());
+    boolean isShown = named != null && !named.dropped() && merge.isActive();
+    String primaryId = isShown ? merge.primaryId() : index.resolveId(merge.primaryId());
     TrackState primary = index.findTrack(primaryId);
     MergeState held =
         primary == null
