@@ -26,6 +26,9 @@ state that a takeover could lose. `AliasRouter` sends a request where the pictur
 | A field for the alias in each report and position | Rejected: it changes the report format and the codec. The alias is a suffix of the source's name instead, so a redirected report takes the ordinary fast path, and one radar's two numbers are two sources. |
 | The tombstone of an alias is never collected | Rejected: a radio that misses the end would keep it for ever. The owner renews it once per expiry time. |
 
+A simulated `multi-sensor` with 1,000 objects made 52,749 versions for 84,363 reports. Of those, 4,504 were steps of merges, and 564 carried all facts only because
+the primary's own position had been stored anew. That position now stays among the hidden facts.
+
 ## What failed
 
 - A post holds an alias's tombstone until the primary lists it, for at most about 5 s, so that clients never see both or neither. The first
@@ -53,6 +56,8 @@ the smaller one, so a merge renames the aircraft. It therefore happens only if a
 - Only the reporting source's position is stored. Another alias returns at its position from before the merge, with its true age, until its next report.
   A primary whose own sensor still reports stays at the alias's position until that sensor's next report.
 - A primary that refuses an alias, for its limit of 16 or because it was dropped meanwhile, ends a merge that was answered `saved`.
+- If an id is merged into an alias in the second in which that is separated, the former primary can accept it first. `merged_ids` then omits it for one save,
+  while its alerts stay shown. It happened in 1 of 172 merges of a stress test on real processes, before the coordinator preferred a live primary.
 - The history of an alias ends with its drop, and continues under the primary's id.
 
 **Tests.** `MergeTest` scripts each rule on simulated posts with a radio. Every sixth simulator seed adds a run with `MergeWorkload` and `MergesConverge`.

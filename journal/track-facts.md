@@ -55,6 +55,9 @@ Bits with `benchmark-codec --precision standard --scale 0.2`, 0.3.0 against this
 | Snapshot, per track | 75.5 to 78.7 | 103.6 to 106.9 |
 | Catch-up, per track | 50.5 to 51.7 | 65.4 to 70.2 |
 
+Measured again with merges, the relay needs 9.90 bits on `brigade` and 11.15 on `field`, and the shard logs 22.16 and 27.51. The gain on `field` is not that of
+facts: the rounding of coordinates changed too.
+
 Both loads have one source name, so they cause no fact records. This table has 500 aircraft in one shard, receivers that each report every
 second, and batches of 20 ms:
 
