@@ -357,3 +357,7 @@ The profile is now flat, and mostly cache misses. What remains, by estimate:
 - The facts of a track with one source could be 80 bytes instead of 290, with half of the objects to mark.
 - A mirror cannot decode lazily without a new 6 MB snapshot, because the codec's state depends on every frame.
 - An owner's own reports are encoded and decoded as if they were forwarded.
+
+**These gains did not show at full scale.** In `brigade` with 40 s of warm-up and 60 s, the worst post used 0.83 to 0.87 core and 644 to 663 MiB,
+against 0.66 to 0.69 and 431 to 511 for 0.3.0. That is the same ratio of processor time as before. Merges and federation arrived in between, and
+that post was not profiled; in so short a run it is probably the restarted one, whose time is mostly compilation.
