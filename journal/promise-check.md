@@ -4,7 +4,7 @@ A model-written client and checker, made by models that wrote none of the produc
 Python (standard library) and one small C library, kept outside the repository, and uses only the HTTP API, the TAK port and
 the commands. The promises came from the mission, the interface and `docs/`.
 
-## Version 0.4.0
+## Version 0.4.0, before merges and federation
 
 A model that wrote none of the product tested each large change on real processes, on six cores of a machine with a load average of 30
 to 70. Its scripts are kept outside the repository. Times below therefore include waits for a processor.
@@ -50,16 +50,16 @@ took 5.8 s. No test shows the misses of 5.6 and 5.8 s.
 | 1 | A move replaced an outbox entry, and lost its identity and alert. | Reading | Fixed |
 | 2 | A failover took 5.5 s in place of 3 s, and alerts were refused as `overloaded` meanwhile. | Jams | Fewer refusals; the time is a [known issue](bug-slow-bearer-failover.md) |
 | 3 | An operator's drop ended an emergency that only a jammed post had seen. | Reading against the design | Fixed |
-| 4 | A tombstone forgets the positions that reach it, so an earlier alert revives the track at its own position. | Random histories, 1 in 932 | Open; the age is stated truly |
+| 4 | A tombstone forgets the positions that reach it, so an earlier alert revives the track at its own position. | Random histories, 1 in 932 | Fixed |
 | 5 | After an upgrade from 0.3.0, a sensor's new label conflicted with its old one. | Upgrade | Fixed |
 | 6 | The upgrade forgot the idempotency keys of 0.2.0. | Upgrade | Fixed |
-| 7 | A drop that arrived after a later amendment was discarded, so older claims stayed. | Random histories, 5 in 948 | Fixed, unless the drop arrives before the report that revives its track (1 in 952) |
+| 7 | A drop that arrived after a later amendment was discarded, so older claims stayed. | Random histories, 5 in 948 | Fixed, unless only alerts follow the drop (1 in 2,784), which is the documented exception for amended tracks |
 | 8 | A stated decision time that a post had lowered made the repetition later, so it reversed another operator's decision. | Record: six repetitions differed by a millisecond or so | Fixed |
 | 9 | After a restart, a feed does not end a squawk's alert before its 10 minutes. | Feeds | Documented |
-| 10 | After an upgrade from 0.2.0, a late copy of a cancelled alert is raised again without a mark. | Upgrade | Open; that format has no time of the cancellation |
+| 10 | After an upgrade from 0.2.0, a late copy of a cancelled alert is raised again without a mark. | Upgrade | Fixed |
 
 Three results follow the design and are worth knowing. Another source's stale mark ends an alert that it never saw. When the leading one of
-two radars stops, its tracks wait until the other passes them: 10.5 s for 200 m at 20 m/s. Without a stated course, they step back instead.
+two radars stops, its tracks wait until the other passes them: 10.5 s for 200 m at 20 m/s. Without a stated course, they stepped back instead, which is [fixed](bug-handover-steps-back.md).
 
 ### What was adapted
 
