@@ -4,6 +4,110 @@ A model-written client and checker, made by models that wrote none of the produc
 Python (standard library) and one small C library, kept outside the repository, and uses only the HTTP API, the TAK port and
 the commands. The promises came from the mission, the interface and `docs/`.
 
+## Version 0.4.0
+
+A model that wrote none of the product tested each change on real processes, from the manual. The posts had four cores, or shared up to 24 with
+other work, on a machine with a load average of 30 to 130. The scripts are kept outside the repository. The next section lists the promises of
+one cluster, and these were added:
+
+| Promise | Check | Result |
+| --- | --- | --- |
+| An upgrade loses nothing, and `finalize-upgrade` needs every post or `--without`. | Seven loaded posts: a step back, two excluded posts, one that missed the command, and the old build afterwards | Holds |
+| A restore keeps all that a surviving disk holds. | Four rounds of three wiped disks of five, with up to five kills during the command | Holds |
+| A cut-off site saves its home tracks, and shows its other reports. | Two satellite posts and a radio, of seven | Holds, within 0.9 s after the first report (2.2 s) |
+| A reused ASTERIX number inherits nothing. | Hand-made records, and a restart of the feed | Findings 11 to 14 |
+| A protobuf client gets every alert. | 13 unusual details | Holds |
+| The console marks what is unsaved or past, and shows text as text. | One session in Chromium with an outage, the outbox, a playback and a restore | Finding 15 |
+| A cut-off group shows its own reports within 2 s. | [20 of 24 posts cut off](#twenty-of-24-posts-cut-off) | Finding 18 |
+| A merge loses nothing, and a separation undoes it. | 21 directed cases; random decisions in 60 families of four ids, also with double kills | Findings 19 to 23 |
+| Only permitted tracks cross to a federate, and all that is stated about them does. | A triangle: filters, markings, retractions, quotas, an outage, a restore, a revocation, and kills of gateways (0.8 to 1.3 s) | Findings 24 and 25 |
+
+### Record
+
+| Build | Faults | Reports | Decisions | Missed |
+| --- | --- | --- | --- | --- |
+| `a0f7df04` | One jam, two jams, a jam with a kill, and two wipes | 72,137 | 5,250 | Five updates took up to 2.07 s, and a jammed post said `cut_off` for a moment. |
+| `fb907122` | Two power losses, two torn logs, a corrupt checkpoint, an old disk, a group's restart, and two restarts | 111,356 | 7,839 | 17 results took up to 5.8 s while seven posts started on four cores; 51 updates were late at radios. |
+| `ccb2a09e` | Four double losses, a kill on return, cut and one-way paths, a link that falls to a radio's rate, and overlapping faults | 116,261 | 6,959 | 0.4% of updates were late at fast posts and 0.7% at radios, by up to 3.5 s, mostly after the fall. |
+RECORD_ROWS
+
+No record has a lost, reordered or twice-valued update. At `ccb2a09e`, every takeover after a double loss took at most 3.5 s. The record has no merges
+and no federates, which the directed checks above cover.
+
+SIMULATOR
+
+### Twenty of 24 posts cut off
+
+Eight posts were alone, twelve in three groups of four, and the last four had no quorum either. There were 18 geostationary posts and six radios. Each post
+sent 11 positions every 2 s and an emergency every 30 s, and had one stream and one TAK client. Two cut-off posts were killed halfway.
+
+| | `7ffb7120`, 10 minutes | `c41a8a38`, 160 s |
+| --- | --- | --- |
+| Submit to shown, at a post alone | At most 0.12 s | At most 0.13 s |
+| In a group | Median 0.74 s, and 5% over 2 s | Median 0.57 s, at most 1.8 s |
+| In the first 10 s, alone and in a group | Up to 4.5 and 4.9 s | Up to 1.0 and 3.1 s |
+| Refused reports, and how many of them were applied | 79,795, none | 21,361, none |
+| Outbox entries after the kills | Saved | Saved |
+| Every post has converged, and every track has a new position | 16.5 s | 15.5 s |
+
+**Reports of the first seconds still miss the 2 s in a group,** because a post shares its contacts only once it has noticed that it has no quorum.
+A restarted post needs `allow_stale=true` for a stream, which the console sets. In each run, two or three TAK markers stepped back by one report
+after the end of the load: their last report had been refused, and its contact became detached.
+
+### Findings
+
+| | Finding | State |
+| --- | --- | --- |
+| 11 | After a feed's restart, a reused track number inherited the amendment `hostile`, even 220 km away. | Fixed |
+| 12 | So did one whose first record had no position. | Fixed |
+| 13 | Two aircraft with a duplicate address stayed one track. | Fixed |
+| 14 | A number that gained its address left its amendment on a stale track. | Fixed |
+| 15 | After an outage, the banner of an unsaved emergency gave the track's old position. | Fixed |
+| 16 | In a lab with `--post-build`, the administrator's directory had addresses of the emulated network, so a command left the machine. | Fixed |
+| 17 | After the fix of handovers, a single report of a second source was never shown. | Fixed |
+| 18 | A cut-off post showed a report only once its result had arrived. | Fixed, except as stated above |
+| 19 | **A separation lost an alias's emergency** if the primary had a later one of the same kind. | Fixed |
+| 20 | After a separation, the primary stayed at the alias's position. | Fixed |
+| 21 | A separation restored an amendment that an operator had cleared. | Fixed |
+| 22 | A merge with an exercise turned a real track into an exercise. | Fixed: it is refused |
+| 23 | After a repeated merge, the alias left a stream up to 1.8 s before its primary listed it. | Fixed, except for a [merge that races a separation](merged-ids.md) |
+| 24 | **A merged track vanished at every federate, with its emergency.** | Fixed |
+| 25 | A local sensor stepped an imported track back by its bias. | Fixed |
+FINDING_ROWS
+
+Reading the code suggested 11 to 13, 17, 20 and 24. Random histories found 19 and 23. Finding 24 needs two features that had each passed their own tests.
+
+### Reproduction scripts
+
+All 144 cases ran at `7ffb7120`, and 141 pass after these adaptations, in addition to those of the next section. REPRO
+
+| Case | Adaptation |
+| --- | --- |
+| K12, K31, K35, N16, N46, N47 | They choose posts by the whole group, and those that lose a group have seven posts. K12 accepts an older position that is `unconfirmed`. |
+| K15 | The client repeats a request that is refused as `ambiguous_order`. |
+| K22 | A second open connection is a second source, and the UDP feed has `source = "host"`. |
+| K32 | The read after a crash sets `allow_stale=true`. |
+| N34 | A report of a second source can be `superseded`. |
+| N43 | A trace file passes if its refusal names the cause. |
+| N50 | It follows the present runbook, with `--undo-force-roster`. |
+| F2 | It requires the team and the role, and [not the endpoint](tak-protobuf.md). |
+
+### Review of changed tests
+
+Every change to a test, a checker, a scenario or the model from `7ffb7120` to `LAST` was read.
+
+| Change | Judgement |
+| --- | --- |
+| `ResultLimitTest.busyShardRefusesNoReportWhileItsStandbyIsReplaced` became a passing test by exempting some shards, and later exempted more. | Eased. Its original assertion was restored as an expected failure, with its known issue. |
+| In four tests, a second source now states its course. | The assertions are unchanged. The cost that this hid is finding 17. |
+| `OnlyAcceptedRequestsApplied` accepts a position that a tombstone kept, and `SingleValuePerVersion` a name that a federate outranks. | Both follow new rules. |
+| `TrackChecker` accepts the steps of a merge, and a report that yields to another source. | They apply only to runs with merges or several sensors. |
+| `StandbyLagTest` asks for pairs, which its radios used to imply. `HeapSizerTest` follows a new rule. | No bound changed. |
+| The new `NearPostsTest` changed its load from 4,000 reports/s on 1,500 kbit/s to 3,000 on 1,200, with two radios. | About as hard |
+REVIEW_ROWS
+
+Not checked: brigade load, a power loss that drops unsynced writes, WebSocket clients in the record, federation over delayed links, and real TAK devices.
+
 ## Version 0.4.0, before merges and federation
 
 A model that wrote none of the product tested each large change on real processes, on six cores of a machine with a load average of 30
@@ -89,7 +193,7 @@ Every deleted or changed assertion up to `f5c55ebf` was read. Most follow a rule
 | `DegradedLinksTest` allows 12 s for 10 with two standbys, and the new `BearerTest` a late lag of 3 s for 2. | The same cost |
 | Two passing tests of the 5 s became expected failures, and 22 classes run only with pairs. | See [replica groups](replica-groups.md). |
 
-Not checked: brigade scale, a power loss that drops unsynced writes, WebSocket clients in the record, and federation and merges, which do not exist.
+Not checked: brigade scale, a power loss that drops unsynced writes, WebSocket clients in the record, and federation and merges, which did not exist yet.
 
 ## Version 0.2.0
 
