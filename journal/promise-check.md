@@ -20,7 +20,7 @@ one cluster, and these were added:
 | The console marks what is unsaved or past, and shows text as text. | One session in Chromium with an outage, the outbox, a playback and a restore | Finding 15 |
 | A cut-off group shows its own reports within 2 s. | [20 of 24 posts cut off](#twenty-of-24-posts-cut-off) | Finding 18 |
 | A merge loses nothing, and a separation undoes it. | 21 directed cases; random decisions in 60 families of four ids, also with double kills | Findings 19 to 23 |
-| Only permitted tracks cross to a federate, and all that is stated about them does. | A triangle: filters, markings, retractions, quotas, an outage, a restore, a revocation, and kills of gateways (0.8 to 1.3 s) | Findings 24 and 25 |
+| Only permitted tracks cross to a federate, and all that is stated about them does. | A triangle: filters, markings, retractions, quotas, an outage, a restore, a revocation, and kills of gateways (0.8 to 1.3 s) | Findings 24 to 26 |
 
 ### Record
 
@@ -29,12 +29,12 @@ one cluster, and these were added:
 | `a0f7df04` | One jam, two jams, a jam with a kill, and two wipes | 72,137 | 5,250 | Five updates took up to 2.07 s, and a jammed post said `cut_off` for a moment. |
 | `fb907122` | Two power losses, two torn logs, a corrupt checkpoint, an old disk, a group's restart, and two restarts | 111,356 | 7,839 | 17 results took up to 5.8 s while seven posts started on four cores; 51 updates were late at radios. |
 | `ccb2a09e` | Four double losses, a kill on return, cut and one-way paths, a link that falls to a radio's rate, and overlapping faults | 116,261 | 6,959 | 0.4% of updates were late at fast posts and 0.7% at radios, by up to 3.5 s, mostly after the fall. |
-RECORD_ROWS
+| `c76952bc` | Three double losses, a jam, a jam with a kill, a power loss, and a torn log | 108,357 | 7,879 | 33 updates took up to 2.15 s, and a post said `cut_off` for a moment. |
 
-No record has a lost, reordered or twice-valued update. At `ccb2a09e`, every takeover after a double loss took at most 3.5 s. The record has no merges
+No record has a lost, reordered or twice-valued update. In the last two, every takeover after a double loss took at most 3.8 s. The record has no merges
 and no federates, which the directed checks above cover.
 
-SIMULATOR
+The simulator passed 1,000 new seeds from 7100001 at `b0f737aa`. At `91bf836d` it passed 600 from 7200001, and 150 each with `--liveness` and `--federation`.
 
 ### Twenty of 24 posts cut off
 
@@ -70,16 +70,18 @@ after the end of the load: their last report had been refused, and its contact b
 | 20 | After a separation, the primary stayed at the alias's position. | Fixed |
 | 21 | A separation restored an amendment that an operator had cleared. | Fixed |
 | 22 | A merge with an exercise turned a real track into an exercise. | Fixed: it is refused |
-| 23 | After a repeated merge, the alias left a stream up to 1.8 s before its primary listed it. | Fixed, except for a [merge that races a separation](merged-ids.md) |
+| 23 | After a repeated merge, the alias left a stream up to 1.8 s before its primary listed it. | Fixed for two ids. In chains, `merged_ids` still lagged by up to 0.54 s, 24 times in 296 merges; no emergency was hidden. |
 | 24 | **A merged track vanished at every federate, with its emergency.** | Fixed |
 | 25 | A local sensor stepped an imported track back by its bias. | Fixed |
-FINDING_ROWS
+| 26 | A federate's exercise turns a local emergency into an exercise. | [Open](bug-federate-exercise-hides-emergency.md) |
 
-Reading the code suggested 11 to 13, 17, 20 and 24. Random histories found 19 and 23. Finding 24 needs two features that had each passed their own tests.
+Reading the code suggested 11 to 13, 17, 20, 24 and 26. Random histories found 19 and 23. Finding 24 needs two features that had each passed their own tests.
 
 ### Reproduction scripts
 
-All 144 cases ran at `7ffb7120`, and 141 pass after these adaptations, in addition to those of the next section. REPRO
+All 144 cases ran at `7ffb7120`, and 141 pass after these adaptations and those of the next section. Five of them had to be repeated at a later commit: four after
+their adaptation, and N64 because the machine was overloaded. Three still miss the 2 s, also
+on four cores of their own at `a0f7df04`: K59 (a relay is killed, 2.4 s), K62 (a link falls to a radio's rate, 5.2 s) and K66 (a cut path, 3.1 s). Each is a known issue.
 
 | Case | Adaptation |
 | --- | --- |
@@ -94,7 +96,7 @@ All 144 cases ran at `7ffb7120`, and 141 pass after these adaptations, in additi
 
 ### Review of changed tests
 
-Every change to a test, a checker, a scenario or the model from `7ffb7120` to `LAST` was read.
+Every change to a test, a checker, a scenario or the model from `7ffb7120` to `aaa22a83` was read.
 
 | Change | Judgement |
 | --- | --- |
@@ -104,7 +106,8 @@ Every change to a test, a checker, a scenario or the model from `7ffb7120` to `L
 | `TrackChecker` accepts the steps of a merge, and a report that yields to another source. | They apply only to runs with merges or several sensors. |
 | `StandbyLagTest` asks for pairs, which its radios used to imply. `HeapSizerTest` follows a new rule. | No bound changed. |
 | The new `NearPostsTest` changed its load from 4,000 reports/s on 1,500 kbit/s to 3,000 on 1,200, with two radios. | About as hard |
-REVIEW_ROWS
+| `HazardousExecutionsTest.voteOfWipedVoterDoesNotDecideSecondGrant` has a new schedule, and `FederateSourceTest` a new time of handover. | The first keeps its assertions, and the second follows a changed rule. |
+| Five tests hold groups of three to the bounds of pairs again. | Stricter |
 
 Not checked: brigade load, a power loss that drops unsynced writes, WebSocket clients in the record, federation over delayed links, and real TAK devices.
 
