@@ -71,8 +71,10 @@ The cost is after the return of the fast posts. In that short run, the radios' p
 | A radio, as in the product | 1 | 3, 4, 28 | 12.4 s | 1.6% | 5.9 s |
 | A radio, with the patch below | 1 | 3, 4, 14 | 16.2 s | 1.5% | 6.1 s |
 | A radio, with the patch below | 2 | 1, 0, 19 | 14.8 s | 0.06% | 9.1 s |
+| A radio, with the patch below | 3 | 0, 2, 16 | 10.7 s | 0.07% | 8.1 s |
 | A fast post | 1 | 2, 9, 10 | 8.1 s | 0.25% | 3.6 s |
 | A fast post | 2 | 1, 20, 20 | 10.7 s | 1.9% | 3.2 s |
+| A fast post | 3 | 1, 27, 15 | 14.3 s | 8.4% | 4.5 s |
 
 The second radio removes most stalls of the partition, and lengthens those of the return. Every commit then waits for a path between two radios,
 whose links the relays' new streams fill: one notice took 7.4 s. No test covers the return or the jam's 9.5 s. The next step is to trace why the log's

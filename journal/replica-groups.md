@@ -95,6 +95,7 @@ A simulated second of the full `field` load takes about seven seconds of one pro
 
 | Scenario | Faults | Result |
 | --- | --- | --- |
+| `double-loss` | Two in 50 s | No violation and no false takeover; longest stall 3.5 s, against 6.0 s before; 0.16% failed; fast p99 2.9 s. Placement had changed too, so other posts were killed. |
 | `area-jamming` | Four positions in 52 s | No violation and no false takeover; 0.19% of the healthy posts' reports failed |
 | `mass-takeover` | Four in 80 s | No violation and no false takeover; takeover 1.9 s, replacement of a standby 3.3 s |
 | `gray-failures` | Six in 100 s | No stall over 4 s. The post with a twentieth of a core missed 197 results. Two false takeovers came from a rule that now applies only to a quorum of radios. |
