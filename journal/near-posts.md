@@ -38,12 +38,20 @@ JVMs used every core. The warm-up before the first roles removed them.
 One real run of `field` with these changes, the warm-up and [shorter stalls](replica-groups.md#shorter-stalls) had no violation and no false takeover.
 Its fast p50 was 757 ms, the p99 1,449 ms and the maximum 3,463 ms. The uplinks peaked at 82%, and fast posts refused 8,298 reports.
 
+## At 72 posts
+
+`BusyShardBenchmark 72 50000 200000 8 1` ran once per build. Its first window follows the first load by 8 s. There, the saved-to-shown p99 was 8.8 s
+at `7ffb7120` and 4.3 s at `faf25d15`, and the busiest uplink carried 99 and 87%. At `faf25d15`, the windows after the loss of a forwarder and of the
+standby had 1.4 and 2.2 s, and every report was accepted. The first window therefore probably still holds the first load's backlog, but that was not
+traced. [The regression](bug-burst-ends-log-following.md) is not shown to be undone: its 150,000 tracks exceeded a heap of 24 GB.
+
 ## What failed, and what remains
 
 - `narrow-links` misses its p99 of 1.7 s by 0.12 s. Its floor is 1.14 s once most standbys are geostationary. Repairs towards links
   from 1.6 Mbit/s gave 1.79 s, but 24 false takeovers and a radio p99 of 5.7 s in a run with a shorter warm-up.
 - The first load of `narrow-links` lags by up to 13 s, and for 20 s. An owner estimates the standbys' loads from the entries that it receives,
   so about 30% of the first ones are not forwarded.
+- `brigade`, `resync-storm` and the three `division` scenarios were not simulated with these changes.
 - A mirror now needs longer after a relay's loss, and a second loss in that time restarts the radio's stream.
 
 ## Tests
