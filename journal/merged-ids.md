@@ -56,8 +56,9 @@ the smaller one, so a merge renames the aircraft. It therefore happens only if a
 - Only the reporting source's position is stored. Another alias returns at its position from before the merge, with its true age, until its next report.
   A primary whose own sensor still reports stays at the alias's position until that sensor's next report.
 - A primary that refuses an alias, for its limit of 16 or because it was dropped meanwhile, ends a merge that was answered `saved`.
-- If an id is merged into an alias in the second in which that is separated, the former primary can accept it first. `merged_ids` then omits it for one save,
-  while its alerts stay shown. It happened in 1 of 172 merges of a stress test on real processes, before the coordinator preferred a live primary.
+- An id that is merged into an alias can be dropped one save before the primary lists it. A stress test on real processes saw that in 24 of 296 merges,
+  for 0.25 to 0.54 s, and no alert was hidden. The probable cause is that a post holds no tombstone whose primary is itself dropped, because holding those
+  exceeded the stated lag at radios in chained merges. Holding it until the root lists it was not tried again.
 - The history of an alias ends with its drop, and continues under the primary's id.
 
 **Tests.** `MergeTest` scripts each rule on simulated posts with a radio. Every sixth simulator seed adds a run with `MergeWorkload` and `MergesConverge`.
