@@ -1,4 +1,4 @@
-# A federate's exercise turns a local emergency into an exercise (open)
+# A federate's exercise turned a local emergency into an exercise
 
 **Found by** the [independent check](promise-check.md), with two clusters on real processes.
 
@@ -8,6 +8,7 @@ with `exercise = true`. The local track became an exercise. It kept its alert, b
 **Cause.** `exercise` is an ordinary claim, and an omitted value claims nothing, so the federate's claim is the only one. By that rule a second local source
 has the same effect, but a neighbour's simulation is outside the administrator's control.
 
-**Possible fix.** Ignore a federate's `exercise` while a local source reports the track or has an active alert. It was found too late to change the view.
+**Fix.** The view ignores a federate's `exercise` while a local sensor reports the track, or has raised one of its stored alerts. A manual entry
+does not count, because an operator who moves a simulated track does not make it real.
 
-**Test.** `FederatedExerciseTest` has the expected failure.
+**Test.** `FederatedExerciseTest`.

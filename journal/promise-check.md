@@ -73,7 +73,7 @@ after the end of the load: their last report had been refused, and its contact b
 | 23 | After a repeated merge, the alias left a stream up to 1.8 s before its primary listed it. | Fixed for two ids. In chains, `merged_ids` still lagged by up to 0.54 s, 24 times in 296 merges; no emergency was hidden. |
 | 24 | **A merged track vanished at every federate, with its emergency.** | Fixed |
 | 25 | A local sensor stepped an imported track back by its bias. | Fixed |
-| 26 | A federate's exercise turns a local emergency into an exercise. | [Open](bug-federate-exercise-hides-emergency.md) |
+| 26 | A federate's exercise turns a local emergency into an exercise. | [Fixed](bug-federate-exercise-hides-emergency.md) |
 
 Reading the code suggested 11 to 13, 17, 20, 24 and 26. Random histories found 19 and 23. Finding 24 needs two features that had each passed their own tests.
 

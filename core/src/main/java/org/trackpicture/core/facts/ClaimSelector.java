@@ -69,6 +69,7 @@ final class ClaimSelector {
       Claim claim = source.findClaim(field);
       if (claim != null
           && Field.isKnown(claim.value())
+          && !(field == Field.EXERCISE && source.scope().isFederated() && hasLocalEvidence(source))
           && (includesDropped
               || claim.statedAtMillis() > facts.getDroppedAtMillis(source.scope()))) {
         candidates.add(new Candidate(source, claim));
@@ -81,6 +82,25 @@ final class ClaimSelector {
       candidates.sort(SENIORITY);
     }
     return candidates;
+  }
+
+  /**
+   * Returns whether a local sensor still reports the track, or has raised an alert for it. Only
+   * local sources then say whether it is an exercise, so that a federate cannot hide an emergency.
+   */
+  private boolean hasLocalEvidence(SourceFacts federate) {
+    return facts.sources().stream()
+        .filter(
+            source ->
+                !source.scope().isFederated()
+                    && !source.source().equals(TrackFacts.MANUAL_ENTRY)
+                    && source.lastReportAtMillis() > facts.getDroppedAtMillis(source.scope()))
+        .anyMatch(
+            source ->
+                source.lastReportAtMillis() >= federate.getSupportMillis() - supportTimeoutMillis
+                    || facts.events().stream()
+                        .anyMatch(
+                            event -> event.isAlert() && event.sources().contains(source.source())));
   }
 
   /** The shown type fits the shown domain, and has the letter of the shown affiliation. */

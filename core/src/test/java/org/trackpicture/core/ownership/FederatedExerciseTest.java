@@ -6,12 +6,10 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Quality;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** A federate simulates an id that a local sensor reports as real. */
 class FederatedExerciseTest extends SequencedTrack {
   @Test
-  @ExpectedFailure(bug = "federate-exercise-hides-emergency", message = "exercise flag")
   void localEmergencyStaysReal() {
     submitRequest(createReport(1));
     submitRequest(createAlert(2, SENSOR));
@@ -21,5 +19,23 @@ class FederatedExerciseTest extends SequencedTrack {
 
     assertThat(getAttributes().isAlert()).isTrue();
     assertThat(getAttributes().isExercise()).as("exercise flag").isFalse();
+
+    setClusterTime(700);
+    submitRequest(createReport(700, "federate:north", simulated, Quality.NONE));
+    assertThat(getAttributes().isExercise()).as("after the sensor's silence").isFalse();
+  }
+
+  @Test
+  void importIsAnExerciseUnlessALocalSensorReportsIt() {
+    Description simulated = Description.NONE.withValue(Field.EXERCISE, true);
+    submitRequest(createReport(1, "federate:north", simulated, Quality.NONE));
+    assertThat(getAttributes().isExercise()).isTrue();
+
+    submitRequest(createReport(2));
+    assertThat(getAttributes().isExercise()).isFalse();
+
+    setClusterTime(700);
+    submitRequest(createReport(700, "federate:north", simulated, Quality.NONE));
+    assertThat(getAttributes().isExercise()).isTrue();
   }
 }
