@@ -30,11 +30,12 @@ one cluster, and these were added:
 | `fb907122` | Two power losses, two torn logs, a corrupt checkpoint, an old disk, a group's restart, and two restarts | 111,356 | 7,839 | 17 results took up to 5.8 s while seven posts started on four cores; 51 updates were late at radios. |
 | `ccb2a09e` | Four double losses, a kill on return, cut and one-way paths, a link that falls to a radio's rate, and overlapping faults | 116,261 | 6,959 | 0.4% of updates were late at fast posts and 0.7% at radios, by up to 3.5 s, mostly after the fall. |
 | `c76952bc` | Three double losses, a jam, a jam with a kill, a power loss, and a torn log | 108,357 | 7,879 | 33 updates took up to 2.15 s, and a post said `cut_off` for a moment. |
+| `aaa22a83` | Three double losses, a link that falls to a radio's rate, and a partition | 58,337 | 3,939 | 14 updates were late at fast posts, by up to 2.2 s, and 1.4% at radios, by up to 3.8 s. |
 
-No record has a lost, reordered or twice-valued update. In the last two, every takeover after a double loss took at most 3.8 s. The record has no merges
+No record has a lost, reordered or twice-valued update. In the last three, every takeover after a double loss took at most 3.8 s. The record has no merges
 and no federates, which the directed checks above cover.
 
-The simulator passed 1,000 new seeds from 7100001 at `b0f737aa`. At `91bf836d` it passed 600 from 7200001, and 150 each with `--liveness` and `--federation`.
+The simulator passed 1,000 new seeds from 7100001 at `b0f737aa`. At `91bf836d` it passed 600 from 7200001, and 150 each with `--liveness` and `--federation`. At `c76952bc` it passed 300 from 7300001.
 
 ### Twenty of 24 posts cut off
 
@@ -70,18 +71,20 @@ after the end of the load: their last report had been refused, and its contact b
 | 20 | After a separation, the primary stayed at the alias's position. | Fixed |
 | 21 | A separation restored an amendment that an operator had cleared. | Fixed |
 | 22 | A merge with an exercise turned a real track into an exercise. | Fixed: it is refused |
-| 23 | After a repeated merge, the alias left a stream up to 1.8 s before its primary listed it. | Fixed for two ids. In chains, `merged_ids` still lagged by up to 0.54 s, 24 times in 296 merges; no emergency was hidden. |
+| 23 | After a repeated merge, the alias left a stream up to 1.8 s before its primary listed it. | Fixed for two ids. In chains, `merged_ids` still lagged by up to 0.64 s, 12 times in 163 merges, which is a stated [limit](merged-ids.md). No emergency was hidden. |
 | 24 | **A merged track vanished at every federate, with its emergency.** | Fixed |
 | 25 | A local sensor stepped an imported track back by its bias. | Fixed |
 | 26 | A federate's exercise turns a local emergency into an exercise. | [Fixed](bug-federate-exercise-hides-emergency.md) |
 
 Reading the code suggested 11 to 13, 17, 20, 24 and 26. Random histories found 19 and 23. Finding 24 needs two features that had each passed their own tests.
+A federate's stale mark also marks a local source's earlier position, as that of any other source does.
 
 ### Reproduction scripts
 
 All 144 cases ran at `7ffb7120`, and 141 pass after these adaptations and those of the next section. Five of them had to be repeated at a later commit: four after
 their adaptation, and N64 because the machine was overloaded. Three still miss the 2 s, also
 on four cores of their own at `a0f7df04`: K59 (a relay is killed, 2.4 s), K62 (a link falls to a radio's rate, 5.2 s) and K66 (a cut path, 3.1 s). Each is a known issue.
+At `c76952bc` there was time only for the first 46 cases, which passed.
 
 | Case | Adaptation |
 | --- | --- |
@@ -96,7 +99,7 @@ on four cores of their own at `a0f7df04`: K59 (a relay is killed, 2.4 s), K62 (a
 
 ### Review of changed tests
 
-Every change to a test, a checker, a scenario or the model from `7ffb7120` to `aaa22a83` was read.
+Every change to a test, a checker, a scenario or the model from `7ffb7120` to `5242db16` was read.
 
 | Change | Judgement |
 | --- | --- |
