@@ -40,31 +40,37 @@ both scenarios**: it takes about 60 s, as does the warm-up.
 | The second standby sends every 500 ms while the relay is healthy | 2.03, 2.05, 2.03 s | 12.23 | 3.6 s | 5.4 s |
 | Coordinates are truncated to the largest step within the error bound | | | | 4.5 s |
 | Forwarded shards are swept twice as often, and waiting creations are sorted by id | 2.00, 2.00, 1.92 s | 12.42 | 2.9 s | 2.8 s |
-| A sole sensor's first load is no burst | | | 2.2 s | 2.4 s |
+| A sole sensor's first load is no burst (an experiment, see below) | | | 2.2 s | 2.4 s |
 
 - Truncation to n units errs by at most n - 1, so a step of half a deviation was too small: radars of 10 to 45 m were hardly rounded. The bounds of half
   a deviation and of 4% added error still hold. The field's positions fell from 6.8 to 6.0 bits per state.
 - Sorting lowers the brigade's ids from 19 to 11 bits. By itself it ended the field's first load about 2.5 s sooner.
-- The separate sweeps cost 4% of the p99 under `brigade-radar`, so a lasting overload has none.
+- The separate sweeps cost 4% of the p99 under `brigade-radar`, so the experiment has none under a lasting overload.
 - Repairs on a long path cover 900 instead of 420 ms. The longest lag of `LagLimitTest.busyRadioLosesDatagrams` over six seeds fell from 2.35 to 1.86 s.
-  The last change brought 2.3 s back. Repairs that were owed from the first load then filled the link, so a rise of the delay looked like a queue and
-  lowered the rate. A long path now owes at most one repair, and twelve seeds have 1.23 to 1.90 s.
+  The experiment first brought 2.3 s back. Repairs that were owed from the first load then filled the link, so a rise of the delay looked like a queue and
+  lowered the rate. With at most one owed repair on a long path, twelve seeds have 1.23 to 1.90 s.
 
 | Replay, saved-to-shown p99 of all and of watched tracks | Before | After |
 | --- | --- | --- |
-| `brigade-radar`, seconds 90 to 150 | 6.16, 1.51 s | 5.71, 1.49 s |
+| `brigade-radar`, seconds 90 to 150 | 6.16, 1.51 s | 5.99, 1.59 s |
 | `field-no-accuracy`, seconds 60 to 150, which include the first load's end | 5.45, 0.97 s | 4.20, 0.99 s |
+
+## The experiment
+
+`experiments/first-load-is-no-burst.patch` (base `65cb79c0`) has the last change of the table, the limit on owed repairs, and one sweep under a lasting overload.
+With it, `RadioBrigadeTest.partitionViolatesNoPromiseIfNoHubBecomesAStandby` finds a stalled shard. That test passes without either the first load's change or
+the limit. The stall was not traced, so the patch is not in the product. All other simulator tests passed with it.
 
 ## Real runs
 
-`brigade`, seed 3, 120 s, on 32 cores. `9b9966be` has all changes but the last.
+`brigade`, seed 3, 120 s, on 32 cores. `9b9966be` has all changes but the experiment.
 
 | Build | Radio p99; p50 | Saved-to-shown p99; longest | Wire bits |
 | --- | --- | --- | --- |
 | 0.3.0, one run | 2.04; 1.27 s | 1.48; 2.15 s | 11.92 |
 | `9b9966be`, two runs | **2.65, 2.40**; 1.31, 1.30 s | 2.08, 1.85; 3.20, 3.28 s | **12.34, 12.36** |
 
-That is still worse than 0.3.0. The longest lags suggest the end of the first load, which led to the last change, but the runs kept no time series.
+That is still worse than 0.3.0. The longest lags suggest the end of the first load, which led to the experiment, but the runs kept no time series.
 
 ## The distance from 1.7 s
 

@@ -43,7 +43,7 @@ final class DatagramComposer {
 
   /** Takes up to an eighth of 256 kbit/s, and restores two segments within such a round trip. */
   private static final RepairEncoder.Timing LONG_PATH_TIMING =
-      new RepairEncoder.Timing(250, 300, 900, 1);
+      new RepairEncoder.Timing(250, 300, 900);
 
   /** Exceeds the interval of the frames of an idle stream. */
   private static final int PICTURE_TIMEOUT_MILLIS = 1_000;

@@ -24,18 +24,16 @@ final class RepairEncoder {
    * @param intervalMillis the time from the previous repair until one shares a datagram
    * @param maxDelayMillis the time from the segment until one gets its own datagram
    * @param windowMillis the time for which repairs cover the segment
-   * @param maxOwedCount limits the repairs that are made up for once a full link has room again
    */
-  record Timing(int intervalMillis, int maxDelayMillis, int windowMillis, int maxOwedCount) {
+  record Timing(int intervalMillis, int maxDelayMillis, int windowMillis) {
     /**
      * Each following datagram carries a repair, and no repair gets a datagram of its own. Several
      * losses in a row therefore need a longer window.
      */
-    static final Timing SHARED =
-        new Timing(1, Integer.MAX_VALUE, 3 * MAX_AGE_MILLIS, Integer.MAX_VALUE);
+    static final Timing SHARED = new Timing(1, Integer.MAX_VALUE, 3 * MAX_AGE_MILLIS);
 
     Timing(int intervalMillis, int maxDelayMillis) {
-      this(intervalMillis, maxDelayMillis, MAX_AGE_MILLIS, Integer.MAX_VALUE);
+      this(intervalMillis, maxDelayMillis, MAX_AGE_MILLIS);
     }
   }
 
@@ -61,8 +59,7 @@ final class RepairEncoder {
     isSharedOnly = timing.equals(Timing.SHARED);
     windowMillis = timing.windowMillis;
     trimWindow(nowMillis);
-    owedRepairCount =
-        Math.min(timing.maxOwedCount, owedRepairCount + Math.min(1, 0.08 + 2.5 * lossFraction));
+    owedRepairCount += Math.min(1, 0.08 + 2.5 * lossFraction);
     boolean isBurst =
         window.size() >= BURST_SEGMENT_COUNT
             && nowMillis - window.getFirst().sentMillis < BURST_MILLIS;

@@ -3,15 +3,13 @@ package org.trackpicture.core.replication.stream;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 
 /**
  * Finds the creations and drops of a sensor that makes more of them than a radio can carry. It
  * counts by the time of the observation, so the changes of a long outage are no burst when they
- * arrive at once. Nor is the first load of a picture that has one sensor: deferring it would
- * protect only that sensor's own updates, which a backlog compacts.
+ * arrive at once.
  */
 final class BurstDetector {
   /** This many new tracks with long ids take half of a radio. */
@@ -24,8 +22,6 @@ final class BurstDetector {
 
   private final Precision precision;
   private final Map<Key, Integer> counts = new HashMap<>();
-  private @Nullable String firstSource;
-  private long firstLoadEndMillis;
 
   BurstDetector(Precision precision) {
     this.precision = precision;
@@ -34,13 +30,7 @@ final class BurstDetector {
   /**
    * Counts the change from {@code previous} to {@code state}, and returns whether it is in a burst.
    */
-  boolean countChange(TrackState state, @Nullable TrackState previous, long nowMillis) {
-    if (firstSource == null) {
-      firstSource = state.attributes().source();
-      firstLoadEndMillis = nowMillis + TimeBase.CONVERGENCE_BOUND_MILLIS;
-    } else if (nowMillis < firstLoadEndMillis && !firstSource.equals(state.attributes().source())) {
-      firstLoadEndMillis = nowMillis;
-    }
+  boolean countChange(TrackState state, @Nullable TrackState previous) {
     if (previous != null && !previous.dropped() && !state.dropped()) {
       return false;
     }
@@ -51,7 +41,6 @@ final class BurstDetector {
     long second = precision.toMillis(state.observation().time()) / 1000;
     int count = counts.merge(new Key(source, state.dropped(), second), 1, Integer::sum);
     int previousCount = counts.getOrDefault(new Key(source, state.dropped(), second - 1), 0);
-    return Math.max(count, previousCount) > MAX_COUNT_PER_SECOND
-        && (state.dropped() || nowMillis >= firstLoadEndMillis);
+    return Math.max(count, previousCount) > MAX_COUNT_PER_SECOND;
   }
 }

@@ -72,7 +72,7 @@ public final class CompactedStreams {
     if (previous != null) {
       replica.getHistory().addStep(entry, previous, state, nowMillis);
     }
-    entry.isInBurst = bursts.countChange(state, previous, nowMillis);
+    entry.isInBurst = bursts.countChange(state, previous);
     if (!state.dropped() && (previous == null || previous.dropped())) {
       subscriber.onTrackCreated(entry.shard);
     }

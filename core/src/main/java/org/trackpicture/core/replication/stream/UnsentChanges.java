@@ -52,11 +52,6 @@ final class UnsentChanges {
   private static final double FULL_LOAD = 0.95;
   private static final long FULL_LOAD_INTERVAL_MILLIS = 500;
 
-  // Under a lasting overload, the bits of separate sweeps for distant shards cost more than a hop.
-  // Between these loads nothing changes, because a track's change of sweep costs bits too.
-  private static final double MAX_SPLIT_LOAD = 1.3;
-  private static final double MIN_UNSPLIT_LOAD = 1.7;
-
   /** Holding shortens the backlog of a lasting overload, but delays the end of a temporary one. */
   private static final int HOLD_MILLIS_PER_OVERLOAD = 10_000;
 
@@ -81,9 +76,7 @@ final class UnsentChanges {
   }
 
   void setDistantShards(BitSet shards) {
-    if (load < MAX_SPLIT_LOAD || load > MIN_UNSPLIT_LOAD) {
-      backlog.setDistantShards(load < MAX_SPLIT_LOAD ? shards : new BitSet());
-    }
+    backlog.setDistantShards(shards);
   }
 
   /** Compares the changes since the last call with the {@code linkByteCount} of that time. */
