@@ -12,23 +12,23 @@
 
 ## Figures
 
-These are from the simulator, with all 24 posts and 10,000 objects. No run of that size was made on real processes. Four real posts with 600 objects and a
+These are from the simulator, with all 24 posts and 10,000 objects; seeds 102 to 104 ran on `9d907aba`. No run of that size was made on real processes. Four real posts with 600 objects and a
 lost post had no violation.
 
 ```sh
 ./trackpicture lab simulate-scenario scenarios/multi-sensor.toml --seed 102 --out DIR
 ```
 
-| Figure | Seed 101 (before the second fix below) | 102 | 103 | Target |
-| --- | --- | --- | --- | --- |
-| Violations | **24** | 0 | 0 | 0 |
-| Backward steps | 0.037% | 0.062% | 0.057% | 0.1% |
-| Position error; with one sensor, m | 445; 528 | 505; 552 | 466; 550 | No greater |
-| Aircraft with an address and two symbols after three scans | 0 | 0 | 0 | 0 |
-| Symbols per object | 1.072 | 1.089 | 1.090 | 1.1 |
-| Symbols with two objects | 0.030% | 0.040% | 0.079% | 0.1% |
-| Radio saved-to-shown p99, s | 1.7 | 11.2 | 5.1 | |
-| Radio wire bits per update | 37 | 78 | 60 | |
+| Figure | Seed 101 (before the second fix below) | 102 | 103 | 104 | Target |
+| --- | --- | --- | --- | --- | --- |
+| Violations | **24** | 0 | 0 | 0 | 0 |
+| Backward steps | 0.037% | 0.062% | 0.057% | 0.049% | 0.1% |
+| Position error; with one sensor, m | 445; 528 | 505; 552 | 466; 550 | 456; 537 | No greater |
+| Aircraft with an address and two symbols after three scans | 0 | 0 | 0 | 0 | 0 |
+| Symbols per object | 1.072 | 1.089 | 1.090 | 1.088 | 1.1 |
+| Symbols with two objects | 0.030% | 0.040% | 0.079% | 0.060% | 0.1% |
+| Radio saved-to-shown p99, s | 1.7 | 11.2 | 5.1 | 8.8 | |
+| Radio wire bits per update | 37 | 78 | 60 | 60 | |
 
 Over only the first minute after the warm-up, seed 2 had 1.21 symbols per object, because about 13,000 merges start at once. With seed 102 they filled the radios
 for 150 s, which were up to 26 s behind and said so. After that a radio carried about 70 bits per update, six times as many as in `brigade`. The cause was not traced.
