@@ -10,7 +10,7 @@ exited with status 4.
 **Fix.** The directory keeps the previous `cluster.toml`, and `update-bundles --undo-force-roster` restores it. The
 runbook has that step.
 
-The tester's script expects the commands to trust the fenced posts again unasked. They cannot, since a fenced post may
+The independent test's script expects the commands to trust the fenced posts again unasked. They cannot, since a fenced post may
 have been captured, so the script still fails without the new step.
 
 **Test.** `AdminResultsIT.mistakenForcedRosterIsUndone`.

@@ -12,7 +12,7 @@ space gave only a line number.
 Gzip, ZIP, trace and GeoJSON files that cannot be read are named as such, and a TOML error names a space or a quote from
 a word processor.
 
-The tester's script also demands that both trace files yield a track. That would add a format, so the script still
+The independent test's script also demands that both trace files yield a track. That would add a format, so the script still
 reports those two.
 
 **Test.** `FeedRunTest.zipEntryWithAWindowsNameIsRead` and `gzipUnderAnotherNameIsNamedAsTheCause`, `FeedFileReaderTest`
