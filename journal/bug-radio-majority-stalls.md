@@ -77,7 +77,7 @@ The cost is after the return of the fast posts. In that short run, the radios' p
 | A fast post | 3 | 1, 27, 15 | 14.3 s | 8.4% | 4.5 s |
 
 The second radio removes most stalls of the partition, and lengthens those of the return. Every commit then waits for a path between two radios,
-whose links the relays' new streams fill: one notice took 7.4 s. No test covers the return or the jam's 9.5 s. The next step is to trace why the log's
+whose links the relays' new streams fill: one notice took 7.4 s. `RadioBrigadeReturnTest` is an expected failure for the return; no test covers the jam's 9.5 s. The next step is to trace why the log's
 channel waits that long on such a path. If that cannot be fixed, a fast second standby may be the better default.
 
 `experiments/radio-return-moves.patch`, on `6bdec99d`, avoids two kinds of needless move at the return: to a group of three radios, and away from a radio that
