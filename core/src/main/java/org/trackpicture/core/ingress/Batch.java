@@ -105,6 +105,13 @@ final class Batch {
     submissionIndexes.addInt(submissionIndex);
   }
 
+  /**
+   * Returns the monotonic time, plus that of a suspension which only the wall clock has counted.
+   */
+  long getTimeWithSuspensionMillis(Clock clock) {
+    return Math.max(clock.getMonotonicMillis(), createdMillis + clock.getWallMillis() - baseMillis);
+  }
+
   /** Gives the results to the submission. {@code expectedGeneration} includes a running vote. */
   void completeRequests(List<Result> results, int expectedGeneration, long nowMillis) {
     for (int index = 0; index < requests.size(); index++) {

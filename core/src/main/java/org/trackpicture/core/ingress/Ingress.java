@@ -416,6 +416,8 @@ public final class Ingress {
     }
     Grant expected = router.getExpectedGrant(batch.shard);
     batch.completeRequests(
-        results, expected == null ? 0 : expected.generation(), clock.getMonotonicMillis());
+        results,
+        expected == null ? 0 : expected.generation(),
+        batch.getTimeWithSuspensionMillis(clock));
   }
 }

@@ -25,7 +25,6 @@ class SuspendedPostTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "suspend-hides-age", message = "was declared unapplied after it was shown")
   void reportThatWasAppliedDuringTheSuspensionIsNotAnsweredSuperseded() {
     suspendUnderLoad(script.cluster.getMachine(3));
     try {
