@@ -72,11 +72,14 @@ class ReleaseDataIT {
                   .toSeconds()
               + 10;
       for (String name : POST_NAMES) {
+        // A killed faketime leaves files named by its process id, which fail the next one with that
+        // id.
         archive.startProcess(
             List.of(
-                "env FAKETIME_FORCE_MONOTONIC_FIX=0 faketime -m --exclude-monotonic -f %+d bin/trackpicture post --config brigade/posts/%s/post.toml"
-                    .formatted(offsetSeconds, name)
-                    .split(" ")));
+                "sh",
+                "-c",
+                "rm -f /dev/shm/sem.faketime_sem_$$ /dev/shm/faketime_shm_$$; exec env FAKETIME_FORCE_MONOTONIC_FIX=0 faketime -m --exclude-monotonic -f %+d bin/trackpicture post --config brigade/posts/%s/post.toml"
+                    .formatted(offsetSeconds, name)));
       }
 
       for (int index = 0; index < POST_NAMES.size(); index++) {
