@@ -8,10 +8,12 @@
 - **Remains:** The correction can come up to 50 ms after the resume. A virtual machine whose uptime stops too is
   corrected only by its peers. The simulator checks that
   case. No real suspend was tested.
-- **Still open:** These are simulated suspensions of 17 s under load, in which the uptime stops.
-  - In six runs, peers corrected the cluster time within 0.25 to 3.5 s. Until then the post cannot know its lag. Afterwards it
-    can, but one stated 13.0 s while it had lacked a version for 15.8 s. The cause was not traced.
+- **A stopped uptime:** In six simulated suspensions of 17 s under load, peers corrected the cluster time within 0.25 to 3.5 s. Until then the post
+  cannot know its lag: a jump of its wall clock looks like an administrator's step, and queued datagrams look new. Afterwards one still stated 13.0 s while it
+  had lacked a version for 15.8 s. The correction moved the as-of times back, but two other monotonic times stayed, and both now follow it.
+  - The lag was limited by the process's age, which was those 13.0 s.
+  - A first standby's last confirmation made its shards current again. This was the first guess. It was not the cause of that run, but its own test fails in four of four seeds without the change.
 - **Also fixed:** In one of those runs, a report was shown, and its repetition after the suspension was answered `superseded`. That answer is
   in doubt after the deadline, but the deadline ran on the stopped clock. The wall clock now counts too, and the answer is `unknown`.
-- **Tests:** `SystemClockTest`. `SuspendedPostTest` has the expected failure.
+- **Tests:** `SystemClockTest` and `SuspendedPostTest`.
 - **Cost:** A post needs `/proc/uptime`.

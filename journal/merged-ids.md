@@ -42,7 +42,7 @@ the primary's own position had been stored anew. That position now stays among t
   after an earlier removal of the primary. It keeps that alert on the primary if a separation completes while the link is down.
 - The sensors of `MergeWorkload` first ran during `SuccessiveWrongClocks`, which has no load otherwise. Seed 234 then showed the
   [remaining limit](bug-suspend-hides-age.md) of a machine whose uptime stops: 0.75 s after a suspension of 17 s it stated a lag of 338 ms, because no
-  peer had yet corrected its time. That has nothing to do with merges, and is not fixed (`SuspendedPostTest`). The workload now runs only with the ordinary load.
+  peer had yet corrected its time. That has nothing to do with merges, and remains a limit. The workload now runs only with the ordinary load.
 
 ## A track number that gains its address
 
@@ -56,9 +56,6 @@ the smaller one, so a merge renames the aircraft. It therefore happens only if a
 - Only the reporting source's position is stored. Another alias returns at its position from before the merge, with its true age, until its next report.
   A primary whose own sensor still reports stays at the alias's position until that sensor's next report.
 - A primary that refuses an alias, for its limit of 16 or because it was dropped meanwhile, ends a merge that was answered `saved`.
-- An id that is merged into an alias can be dropped one save before the primary lists it. A stress test on real processes saw that in 24 of 296 merges,
-  for 0.25 to 0.54 s, and no alert was hidden. The probable cause is that a post holds no tombstone whose primary is itself dropped, because holding those
-  exceeded the stated lag at radios in chained merges. Holding it until the root lists it was not tried again. It is a [known issue](bug-chained-merge-hides-id.md).
 - The history of an alias ends with its drop, and continues under the primary's id.
 
 **Tests.** `MergeTest` scripts each rule on simulated posts with a radio. Every sixth simulator seed adds a run with `MergeWorkload` and `MergesConverge`.

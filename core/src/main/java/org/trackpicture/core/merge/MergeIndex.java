@@ -31,7 +31,7 @@ public final class MergeIndex implements PictureListener {
   }
 
   /** An alias's tombstone that waits for the version of its primary that lists it. */
-  private record Held(TrackState tombstone, long deadlineMillis) {}
+  private record Held(TrackState tombstone, String primaryId, long deadlineMillis) {}
 
   private final Clock clock;
   private final Map<String, Held> heldById = new LinkedHashMap<>();
@@ -96,23 +96,23 @@ public final class MergeIndex implements PictureListener {
     if (held != null
         && track.attributes().findPrimaryId() != null
         && track.version() == held.tombstone().version() + 1) {
-      heldById.put(track.id(), new Held(track, held.deadlineMillis()));
+      heldById.put(track.id(), new Held(track, held.primaryId(), held.deadlineMillis()));
       return;
     }
     releaseTombstone(track.id());
     if (track.dropped() && !heldById.isEmpty()) {
       // A compacted stream can have skipped the version that listed them.
       heldById.values().stream()
-          .map(Held::tombstone)
-          .filter(alias -> track.id().equals(alias.attributes().findPrimaryId()))
+          .filter(alias -> alias.primaryId().equals(track.id()))
           .toList()
-          .forEach(alias -> releaseTombstone(alias.id()));
+          .forEach(alias -> releaseTombstone(alias.tombstone().id()));
     }
     String primaryId = isNextVersion ? track.attributes().findPrimaryId() : null;
-    TrackState primary = primaryId == null ? null : findTrack(primaryId);
+    TrackState primary = primaryId == null ? null : findTrack(resolveId(primaryId));
     if (primary != null && !primary.dropped() && !primaryIdsByAlias.containsKey(track.id())) {
       heldById.put(
-          track.id(), new Held(track, clock.getMonotonicMillis() + TimeBase.RESULT_BOUND_MILLIS));
+          track.id(),
+          new Held(track, primary.id(), clock.getMonotonicMillis() + TimeBase.RESULT_BOUND_MILLIS));
     } else {
       listener.onTrack(track, trackIndex);
       releaseAliases(track);

@@ -61,7 +61,7 @@ public final class Dissemination {
   private final CatchUpTracker catchUpTracker;
   private final StandbyLagTracker standbyLagTracker;
   private final BitSet failedSessionPeerIds = new BitSet();
-  private final long startMillis;
+  private long startMillis;
 
   /** The time of the last message or poll, which saves a clock reading per update. */
   private long inputMillis;
@@ -295,6 +295,8 @@ public final class Dissemination {
     clusterOffsetMillis += stepMillis;
     if (stepMillis >= MIN_CLOCK_STEP_MILLIS) {
       replica.rewindAsOf(stepMillis);
+      startMillis -= stepMillis;
+      standbyLagTracker.onClockStep(stepMillis, clock.getMonotonicMillis());
     }
   }
 

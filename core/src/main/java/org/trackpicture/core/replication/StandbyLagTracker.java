@@ -3,6 +3,7 @@ package org.trackpicture.core.replication;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.log.LogReplication;
 import org.trackpicture.core.replication.replica.Replica;
 
@@ -18,10 +19,24 @@ final class StandbyLagTracker {
   private long lastPollMillis;
   private long settledAtMillis;
 
+  /** Confirmations up to this time can be {@link #stepMillis} older than they appear. */
+  private long stepEndMillis = Long.MIN_VALUE;
+
+  private long stepMillis;
+
   StandbyLagTracker(ClusterView view, Replica replica, LogReplication logs) {
     this.view = view;
     this.replica = replica;
     this.logs = logs;
+  }
+
+  /** A forward step of cluster time can be a suspension in which the monotonic clock stopped. */
+  void onClockStep(long newStepMillis, long nowMillis) {
+    stepMillis = newStepMillis + (nowMillis <= stepEndMillis ? stepMillis : 0);
+    stepEndMillis = nowMillis + TimeBase.VOTE_BOUND_MILLIS;
+    for (int shard = 0; shard < replica.getShardCount(); shard++) {
+      logs.confirmOwnNotice(shard, AsOfTimes.NEVER_MILLIS);
+    }
   }
 
   /**
@@ -40,7 +55,8 @@ final class StandbyLagTracker {
     for (int shard = 0; shard < replica.getShardCount(); shard++) {
       if (replica.getShard(shard).getPublishingEpoch() != 0
           && (nowMillis >= settledAtMillis || isGroupInLocalSite(shard))) {
-        logs.confirmOwnNotice(shard, Math.min(nowMillis, view.getConfirmedUntilMillis(shard)));
+        long untilMillis = Math.min(nowMillis, view.getConfirmedUntilMillis(shard));
+        logs.confirmOwnNotice(shard, untilMillis - (untilMillis <= stepEndMillis ? stepMillis : 0));
       }
     }
   }

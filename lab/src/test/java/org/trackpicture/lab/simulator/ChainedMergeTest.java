@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Three ids in the shards of different owners. The third is merged with the first one's alias. */
 class ChainedMergeTest {
@@ -21,7 +20,6 @@ class ChainedMergeTest {
   private final String primaryId = trackIds.get(0);
 
   @Test
-  @ExpectedFailure(bug = "chained-merge-hides-id", message = "posts that neither show nor list")
   void idThatIsMergedWithAnAliasIsShownUntilThePrimaryListsIt() {
     for (String id : trackIds) {
       cluster.history.mergeableIds.add(id);

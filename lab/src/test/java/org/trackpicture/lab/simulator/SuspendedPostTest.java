@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.Test;
-import org.trackpicture.testing.ExpectedFailure;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A post under load is suspended on a machine whose uptime stops too. */
 class SuspendedPostTest {
@@ -12,7 +13,6 @@ class SuspendedPostTest {
 
   /** {@link LagIsReported} first checks the post 250 to 500 ms after it resumes. */
   @Test
-  @ExpectedFailure(bug = "suspend-hides-age", message = "LagIsReported")
   void postStatesItsLagOnceItsClusterTimeIsCorrected() {
     Machine machine = script.cluster.getMachine(0);
     suspendUnderLoad(machine);
@@ -22,6 +22,36 @@ class SuspendedPostTest {
         .as("cluster time after the resume")
         .isCloseTo(script.cluster.scheduler.getTrueWallMillis(), within(1_000L));
     script.runForMillis(5_000);
+  }
+
+  /** The other members save without it, so its confirmations from before the suspension are old. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void replacedStandbyStatesItsLagOnceItsClusterTimeIsCorrected(long seed) {
+    ScriptedCluster satellites = ScriptedCluster.createSatellites(5, seed);
+    satellites.runForMillis(30_000);
+    Machine standby = satellites.standby;
+    SimulatedNetwork.Cut outage = satellites.isolateMachines(standby);
+    standby.getProcess().suspendForMillis(17_000);
+    satellites.cluster.network.removeCut(outage);
+    satellites.runUntil(
+        "the cluster time is corrected",
+        () ->
+            satellites.cluster.scheduler.getTrueWallMillis()
+                    - standby.getProcess().getPost().getClusterTimeMillis()
+                < 1_000);
+    satellites.isolateMachines(standby);
+    satellites.runForMillis(100);
+
+    assertThat(getLagMillis(standby)).isGreaterThanOrEqualTo(17_000);
+  }
+
+  private static long getLagMillis(Machine machine) {
+    return ScriptedCluster.getStatus(machine)
+        .picture()
+        .shards()
+        .get(ScriptedCluster.SHARD)
+        .lagMillis();
   }
 
   @Test

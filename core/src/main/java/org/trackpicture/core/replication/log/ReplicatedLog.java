@@ -167,7 +167,7 @@ final class ReplicatedLog {
 
   /** Records that no later epoch saved anything before the local time {@code untilMillis}. */
   void confirmOwnNotice(long untilMillis) {
-    ownNoticeAsOfMillis = Math.max(ownNoticeAsOfMillis, untilMillis);
+    ownNoticeAsOfMillis = untilMillis;
     if (!ownNotice.isAfter(position)) {
       replica.advanceAsOf(shard, untilMillis, untilMillis);
     } else if (untilMillis > getAsOfMillis()) {
