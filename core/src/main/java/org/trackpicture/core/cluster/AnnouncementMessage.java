@@ -2,6 +2,7 @@ package org.trackpicture.core.cluster;
 
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.SentAs;
 
 /**
  * An {@link Announcement} on its way.
@@ -10,6 +11,7 @@ import org.trackpicture.core.messaging.MessageType;
  * @param postId the post that {@code announcement} describes
  * @param revision counts the changes that its process has announced
  */
+@SentAs(MessageType.ANNOUNCEMENT)
 record AnnouncementMessage(boolean isGossip, int postId, long revision, Announcement announcement)
     implements Message {
   boolean isNewerThan(AnnouncementMessage other) {
@@ -20,10 +22,5 @@ record AnnouncementMessage(boolean isGossip, int postId, long revision, Announce
 
   boolean isOfSameIncarnation(AnnouncementMessage other) {
     return announcement.incarnationNumber() == other.announcement.incarnationNumber();
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.ANNOUNCEMENT;
   }
 }

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 
 /**
@@ -53,10 +52,9 @@ public final class Announcements {
     this.messenger = messenger;
     this.localPost = localPost;
     gossip = new AnnouncementGossip(clock, links, messenger, localPost);
-    messenger.registerHandler(MessageType.ANNOUNCEMENT, AnnouncementMessage.class, this::onMessage);
+    messenger.registerHandler(AnnouncementMessage.class, this::onMessage);
     duplicateDetector = new DuplicateProcessDetector(clock, localPost);
-    messenger.registerHandler(
-        MessageType.INCARNATION_NOTICE, IncarnationNotice.class, duplicateDetector::onNotice);
+    messenger.registerHandler(IncarnationNotice.class, duplicateDetector::onNotice);
     messenger.subscribeToSessionResets(
         peerId -> {
           // Gossip can already have brought the announcement of the peer's next run.

@@ -2,6 +2,7 @@ package org.trackpicture.core.cluster;
 
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.SentAs;
 import org.trackpicture.core.wire.Signed;
 
 /**
@@ -10,12 +11,8 @@ import org.trackpicture.core.wire.Signed;
  * @param contactAgeMillis the time since the sender first heard that incarnation, or {@link
  *     #NOT_RUNNING}
  */
+@SentAs(MessageType.INCARNATION_NOTICE)
 record IncarnationNotice(long number, @Signed long contactAgeMillis) implements Message {
   /** The sender has not heard the incarnation in the last seconds. */
   static final long NOT_RUNNING = -1;
-
-  @Override
-  public MessageType getType() {
-    return MessageType.INCARNATION_NOTICE;
-  }
 }

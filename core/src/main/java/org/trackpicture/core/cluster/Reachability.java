@@ -7,7 +7,6 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 
 /**
@@ -48,7 +47,7 @@ public final class Reachability {
     this.localPost = localPost;
     this.announcements = announcements;
     hubSelector = new HubSelector(clock, links, localPost, announcements, this);
-    messenger.registerHandler(MessageType.BEACON, Beacon.class, receivedBeacons::put);
+    messenger.registerHandler(Beacon.class, receivedBeacons::put);
     messenger.subscribeToSessionResets(
         peerId -> {
           receivedBeacons.remove(peerId);

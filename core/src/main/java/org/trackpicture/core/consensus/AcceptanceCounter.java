@@ -14,6 +14,7 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.messaging.SentAs;
 
 /**
  * Lets the members of a proposed grant and of its predecessor count its acceptances themselves.
@@ -26,13 +27,9 @@ final class AcceptanceCounter {
    *
    * @param incarnationDigest see {@link KnownIncarnations}
    */
+  @SentAs(MessageType.ACCEPTANCE)
   record Acceptance(int rosterVersion, long voterNumber, long incarnationDigest, VoteState request)
-      implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.ACCEPTANCE;
-    }
-  }
+      implements Message {}
 
   private record Tally(
       int instance, Ballot ballot, int rosterVersion, Map<Integer, Long> numbersByVoter) {}
@@ -56,7 +53,7 @@ final class AcceptanceCounter {
     this.localPost = localPost;
     this.view = view;
     this.learner = learner;
-    messenger.registerHandler(MessageType.ACCEPTANCE, Acceptance.class, this::onAcceptance);
+    messenger.registerHandler(Acceptance.class, this::onAcceptance);
   }
 
   void onLocalAcceptance(Decree decree) {

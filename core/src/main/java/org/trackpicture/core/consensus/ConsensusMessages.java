@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.SentAs;
 import org.trackpicture.core.wire.ByteWriter;
 
 /** The messages of package {@code consensus}, other than {@link Decree}. */
@@ -17,58 +18,34 @@ final class ConsensusMessages {
    */
   record Proposal(VoteState voteState, @Nullable Decree previous) {}
 
+  @SentAs(MessageType.PROPOSALS)
   record Proposals(int rosterVersion, long incarnationDigest, List<Proposal> proposals)
-      implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.PROPOSALS;
-    }
-  }
+      implements Message {}
 
   /**
    * A voter's durable vote states after it handled {@link Proposals}, and its incarnation vector.
    */
+  @SentAs(MessageType.VOTES)
   record Votes(int rosterVersion, KnownIncarnations incarnations, List<VoteState> voteStates)
-      implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.VOTES;
-    }
-  }
+      implements Message {}
 
   /** Asks the receiver to send {@code decision} to the cluster in place of the sender. */
-  record BroadcastRequest(Decree decision) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.BROADCAST_REQUEST;
-    }
-  }
+  @SentAs(MessageType.BROADCAST_REQUEST)
+  record BroadcastRequest(Decree decision) implements Message {}
 
   /**
    * Asks the receiver to propose {@code decree}, which follows {@code previous}, for the sender.
    */
-  record ProposalRequest(Decree decree, Decree previous) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.PROPOSAL_REQUEST;
-    }
-  }
+  @SentAs(MessageType.PROPOSAL_REQUEST)
+  record ProposalRequest(Decree decree, Decree previous) implements Message {}
 
   /** A hash of the sender's decided instances. */
-  record DecisionDigest(long digest) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.DECISION_DIGEST;
-    }
-  }
+  @SentAs(MessageType.DECISION_DIGEST)
+  record DecisionDigest(long digest) implements Message {}
 
   /** Requests the decisions above {@code instances}, which is indexed by register. */
-  record DecisionQuery(List<Integer> instances) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.DECISION_QUERY;
-    }
-  }
+  @SentAs(MessageType.DECISION_QUERY)
+  record DecisionQuery(List<Integer> instances) implements Message {}
 
   /**
    * Registers the sender's incarnation and requests the receiver's voter state.
@@ -76,18 +53,14 @@ final class ConsensusMessages {
    * @param known the sender's decided instances, or null if it expects {@code decisionDigest} to
    *     match
    */
+  @SentAs(MessageType.STATE_QUERY)
   record StateQuery(
       long incarnationNumber,
       int rosterVersion,
       long incarnationDigest,
       long decisionDigest,
       @Nullable DecisionQuery known)
-      implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.STATE_QUERY;
-    }
-  }
+      implements Message {}
 
   /**
    * A voter's durable state.
@@ -98,6 +71,7 @@ final class ConsensusMessages {
    * @param isRolledBack whether the disk is empty or lacks synced records, and no merge has
    *     completed it yet
    */
+  @SentAs(MessageType.STATE_ANSWER)
   record StateAnswer(
       int rosterVersion,
       boolean active,
@@ -107,12 +81,7 @@ final class ConsensusMessages {
       List<Decree> decisions,
       List<VoteState> voteStates,
       boolean isRolledBack)
-      implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.STATE_ANSWER;
-    }
-  }
+      implements Message {}
 
   static void writeNumbers(List<? extends Number> numbers, ByteWriter writer) {
     writer.writeList(numbers, (number, output) -> output.writeUnsigned(number.longValue()));

@@ -8,7 +8,6 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.consensus.ConsensusMessages.BroadcastRequest;
-import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 
 /**
@@ -26,7 +25,6 @@ final class DecisionRouter {
     this.localPost = localPost;
     this.membership = membership;
     messenger.registerHandler(
-        MessageType.BROADCAST_REQUEST,
         BroadcastRequest.class,
         (senderId, request) ->
             sendDecision(

@@ -4,6 +4,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.SentAs;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
@@ -12,6 +13,7 @@ import org.trackpicture.core.wire.ByteWriter;
  * the instance. Register {@code shard + 1} holds the shard's grant, with its epoch as the instance.
  * Sent as a message, a decree is a decision.
  */
+@SentAs(MessageType.DECISION)
 public record Decree(int register, int instance, byte[] value) implements Message {
   public static final int ROSTER_REGISTER = 0;
 
@@ -46,11 +48,6 @@ public record Decree(int register, int instance, byte[] value) implements Messag
 
   public Roster toRoster() {
     return Roster.readFrom(new ByteReader(value));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.DECISION;
   }
 
   @Override

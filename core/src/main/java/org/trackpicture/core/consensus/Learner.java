@@ -69,7 +69,6 @@ final class Learner {
     messenger.registerHandler(
         MessageType.DECISION, Decree::readFrom, (senderId, decree) -> onDecision(decree));
     messenger.registerHandler(
-        MessageType.DECISION_DIGEST,
         DecisionDigest.class,
         (senderId, message) -> {
           receivedDigests.put(senderId, message.digest());
@@ -80,8 +79,7 @@ final class Learner {
             sendRoster(senderId);
           }
         });
-    messenger.registerHandler(
-        MessageType.DECISION_QUERY, DecisionQuery.class, this::onDecisionQuery);
+    messenger.registerHandler(DecisionQuery.class, this::onDecisionQuery);
 
     messenger.subscribeToSessionResets(sentDigests::remove);
     messenger.subscribeToSessionResets(receivedDigests::remove);

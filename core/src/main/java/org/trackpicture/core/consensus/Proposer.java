@@ -20,7 +20,6 @@ import org.trackpicture.core.consensus.ConsensusMessages.Proposals;
 import org.trackpicture.core.consensus.ConsensusMessages.Votes;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 
 /** Runs at most one Paxos attempt per register, and batches the attempts' messages. */
@@ -99,11 +98,9 @@ public final class Proposer {
     this.learner = learner;
     this.router = router;
     voterSelector = new VoterSelector(links, membership);
-    messenger.registerHandler(MessageType.VOTES, Votes.class, this::onVotes);
+    messenger.registerHandler(Votes.class, this::onVotes);
     messenger.registerHandler(
-        MessageType.PROPOSAL_REQUEST,
-        ProposalRequest.class,
-        (senderId, request) -> onProposalRequest(request));
+        ProposalRequest.class, (senderId, request) -> onProposalRequest(request));
   }
 
   /**

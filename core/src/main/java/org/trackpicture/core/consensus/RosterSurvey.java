@@ -23,6 +23,7 @@ import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.messaging.SentAs;
 import org.trackpicture.core.wire.ByteReader;
 
 /**
@@ -48,12 +49,8 @@ public final class RosterSurvey {
   }
 
   /** {@code era} is the one to reserve for the sender's forced roster, or 0. */
-  private record Query(long roundId, int rosterVersion, int era) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.SURVEY_QUERY;
-    }
-  }
+  @SentAs(MessageType.SURVEY_QUERY)
+  private record Query(long roundId, int rosterVersion, int era) implements Message {}
 
   private final Clock clock;
   private final RandomGenerator random;
@@ -91,8 +88,8 @@ public final class RosterSurvey {
     this.membership = membership;
     this.learner = learner;
     quorumMillis = clock.getMonotonicMillis();
-    messenger.registerHandler(MessageType.SURVEY_QUERY, Query.class, this::onQuery);
-    messenger.registerHandler(MessageType.SURVEY_ANSWER, SurveyAnswer.class, this::onAnswer);
+    messenger.registerHandler(Query.class, this::onQuery);
+    messenger.registerHandler(SurveyAnswer.class, this::onAnswer);
     messenger.subscribeToSessionResets(
         peerId -> roundsById.values().forEach(round -> round.answers.remove(peerId)));
   }

@@ -17,7 +17,6 @@ import org.trackpicture.core.consensus.ConsensusMessages.StateQuery;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 
 /**
@@ -84,7 +83,7 @@ final class StateMerge {
     this.voter = voter;
     this.activationListener = activationListener;
     startMillis = clock.getMonotonicMillis();
-    messenger.registerHandler(MessageType.STATE_ANSWER, StateAnswer.class, this::onAnswer);
+    messenger.registerHandler(StateAnswer.class, this::onAnswer);
     messenger.subscribeToSessionResets(nextQueryMillis::remove);
     messenger.subscribeToSessionResets(unansweredUntilMillis::remove);
   }

@@ -3,6 +3,7 @@ package org.trackpicture.core.consensus;
 import java.util.BitSet;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.SentAs;
 
 /**
  * One post's answer in a round of the {@link RosterSurvey}.
@@ -13,6 +14,7 @@ import org.trackpicture.core.messaging.MessageType;
  * @param hasLostQuorum whether the post has reached no quorum that can vote for several seconds
  * @param reachableIds the posts that it has reached in that time
  */
+@SentAs(MessageType.SURVEY_ANSWER)
 public record SurveyAnswer(
     long roundId,
     int reservedEra,
@@ -21,9 +23,4 @@ public record SurveyAnswer(
     boolean hasLostQuorum,
     BitSet reachableIds,
     DiskIdentity disk)
-    implements Message {
-  @Override
-  public MessageType getType() {
-    return MessageType.SURVEY_ANSWER;
-  }
-}
+    implements Message {}

@@ -17,7 +17,6 @@ import org.trackpicture.core.consensus.ConsensusMessages.Votes;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
-import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.RecordCodec;
@@ -59,8 +58,8 @@ final class Voter {
     this.acceptanceListener = acceptanceListener;
     isRolledBack = recordLog.getLogId() < 0;
 
-    messenger.registerHandler(MessageType.PROPOSALS, Proposals.class, this::onProposals);
-    messenger.registerHandler(MessageType.STATE_QUERY, StateQuery.class, this::onStateQuery);
+    messenger.registerHandler(Proposals.class, this::onProposals);
+    messenger.registerHandler(StateQuery.class, this::onStateQuery);
   }
 
   DiskIdentity getDiskIdentity() {

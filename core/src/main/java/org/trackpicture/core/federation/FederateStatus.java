@@ -2,6 +2,7 @@ package org.trackpicture.core.federation;
 
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.SentAs;
 import org.trackpicture.core.wire.Signed;
 
 /**
@@ -12,16 +13,11 @@ import org.trackpicture.core.wire.Signed;
  * @param importedCount the tracks that the federate supports
  * @param refusedCount those that exceed the quota, or whose last update was refused
  */
+@SentAs(MessageType.FEDERATE_STATUS)
 public record FederateStatus(
     String name, @Signed int gatewayId, long lagMillis, int importedCount, int refusedCount)
     implements Message {
-
   public boolean isConnected() {
     return gatewayId >= 0;
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.FEDERATE_STATUS;
   }
 }

@@ -13,7 +13,6 @@ import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.TimeBase;
-import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.replication.PictureStatus;
 import org.trackpicture.core.track.TrackState;
@@ -55,7 +54,7 @@ public final class Federation {
     this.view = view;
     this.cluster = cluster;
     this.messenger = messenger;
-    messenger.registerHandler(MessageType.FEDERATE_STATUS, FederateStatus.class, this::onStatus);
+    messenger.registerHandler(FederateStatus.class, this::onStatus);
     cluster.picture().setChangeListener(this::onChanged);
   }
 

@@ -3,6 +3,7 @@ package org.trackpicture.core.ingress;
 import java.util.BitSet;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.SentAs;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
@@ -14,14 +15,11 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param senderNumber the radio's incarnation number
  * @param epoch the only epoch in which this copy may be sequenced
  */
+@SentAs(MessageType.DIRECT_COPY)
 record DirectCopy(long senderNumber, int epoch, Forward forward) implements Message {
   /** Tells the radio which requests of its direct copy were refused, and so are not in doubt. */
+  @SentAs(MessageType.DIRECT_REFUSAL)
   record Refusal(long batchId, BitSet indexes) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.DIRECT_REFUSAL;
-    }
-
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeUnsigned(batchId).writeBytes(indexes.toByteArray());
@@ -30,11 +28,6 @@ record DirectCopy(long senderNumber, int epoch, Forward forward) implements Mess
     static Refusal readFrom(ByteReader reader) {
       return new Refusal(reader.readUnsigned(), BitSet.valueOf(reader.readBytes()));
     }
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.DIRECT_COPY;
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.trackpicture.core.ingress;
 import java.util.List;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.SentAs;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -13,6 +14,7 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param answersRetry whether the requests were marked as possibly sequenced
  * @param refuserNumber the sender's incarnation number if any result is a refusal, otherwise 0
  */
+@SentAs(MessageType.FORWARD_ANSWER)
 record ForwardAnswer(long batchId, boolean answersRetry, long refuserNumber, List<Result> results)
     implements Message {
   // The low bits of the first varint. The others hold the batch id. Most of a radio's answers have
@@ -31,11 +33,6 @@ record ForwardAnswer(long batchId, boolean answersRetry, long refuserNumber, Lis
                     ? saved.withTime(saved.savedAtMillis() + offsetMillis)
                     : result)
         .toList();
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.FORWARD_ANSWER;
   }
 
   @Override

@@ -3,9 +3,11 @@ package org.trackpicture.core.messaging;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.RecordCodec;
 
-/** A message between posts. */
+/** A message between posts. Its class has the annotation {@link SentAs}. */
 public interface Message {
-  MessageType getType();
+  default MessageType getType() {
+    return MessageType.BY_CLASS.get(getClass());
+  }
 
   /**
    * Writes this record's tagged fields. Only a message that carries every update overrides this,

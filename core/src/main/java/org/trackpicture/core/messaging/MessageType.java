@@ -47,6 +47,14 @@ public enum MessageType {
   REVOCATION(Channel.CONTROL),
   FEDERATE_STATUS(Channel.REQUEST);
 
+  static final ClassValue<MessageType> BY_CLASS =
+      new ClassValue<>() {
+        @Override
+        protected MessageType computeValue(Class<?> messageClass) {
+          return messageClass.getAnnotation(SentAs.class).value();
+        }
+      };
+
   final Channel channel;
 
   MessageType(Channel channel) {

@@ -56,9 +56,11 @@ public final class Messenger {
   }
 
   /** Registers the handler of a message with tagged fields. */
-  public <T extends Record> void registerHandler(
-      MessageType type, Class<T> messageClass, Handler<T> handler) {
-    registerHandler(type, reader -> RecordCodec.read(reader, messageClass), handler);
+  public <T extends Record> void registerHandler(Class<T> messageClass, Handler<T> handler) {
+    registerHandler(
+        MessageType.BY_CLASS.get(messageClass),
+        reader -> RecordCodec.read(reader, messageClass),
+        handler);
   }
 
   public <T> void registerHandler(

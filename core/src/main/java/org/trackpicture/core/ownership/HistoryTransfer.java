@@ -10,6 +10,7 @@ import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.messaging.SentAs;
 import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.wire.ByteWriter;
@@ -21,12 +22,8 @@ import org.trackpicture.core.wire.ByteWriter;
 final class HistoryTransfer {
   private static final int CHUNK_BYTES = 1_024 * ObservationHistory.ENTRY_BYTES;
 
+  @SentAs(MessageType.HISTORY_QUERY)
   private record Query(boolean isFirst) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.HISTORY_QUERY;
-    }
-
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeBoolean(isFirst);
@@ -35,12 +32,8 @@ final class HistoryTransfer {
 
   /** Empty {@code entries} end the transfer. {@code isComplete} describes the sender's history. */
   @SuppressWarnings("ArrayRecordComponent")
+  @SentAs(MessageType.HISTORY_CHUNK)
   private record Chunk(byte[] entries, boolean isComplete) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.HISTORY_CHUNK;
-    }
-
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeBytes(entries).writeBoolean(isComplete);

@@ -12,7 +12,6 @@ import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.link.PathMeasurement;
-import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.RoleAnswer;
 import org.trackpicture.core.ownership.ShardMessages.RoleQuery;
@@ -74,8 +73,8 @@ final class RoleConfirmation {
     this.localPost = localPost;
     this.members = members;
     this.grants = grants;
-    messenger.registerHandler(MessageType.ROLE_QUERY, RoleQuery.class, this::onQuery);
-    messenger.registerHandler(MessageType.ROLE_ANSWER, RoleAnswer.class, this::onAnswer);
+    messenger.registerHandler(RoleQuery.class, this::onQuery);
+    messenger.registerHandler(RoleAnswer.class, this::onAnswer);
   }
 
   void onGrant(Grant grant) {

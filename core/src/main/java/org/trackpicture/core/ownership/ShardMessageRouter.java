@@ -62,7 +62,6 @@ final class ShardMessageRouter {
         Notice::readFrom,
         (senderId, message) -> ownership.getMember(message.shard()).onNotice(senderId, message));
     messenger.registerHandler(
-        MessageType.PROPOSAL_NOTICE,
         ProposalNotice.class,
         (senderId, message) ->
             ownership
@@ -70,7 +69,6 @@ final class ShardMessageRouter {
                 .getProposer()
                 .onProposalNotice(message));
     messenger.registerHandler(
-        MessageType.SEAL_NOTICE,
         SealNotice.class,
         requireEpoch((senderId, message, member, recovery) -> member.onStreamEnded(senderId)));
     messenger.subscribeToSessionResets(ownership::onSessionReset);
@@ -78,27 +76,22 @@ final class ShardMessageRouter {
 
   void subscribeToTransferMessages() {
     messenger.registerHandler(
-        MessageType.TRANSFER_START,
         TransferStart.class,
         requireEpoch(
             (senderId, message, member, recovery) -> member.onTransferStart(senderId, message)));
     messenger.registerHandler(
-        MessageType.TRANSFER_CHUNK,
         TransferChunk.class,
         (senderId, message) ->
             ownership.getMember(message.shard()).getReceiver().onChunk(senderId, message));
     messenger.registerHandler(
-        MessageType.TRANSFER_BATCH,
         TransferBatch.class,
         (senderId, message) ->
             ownership.getMember(message.shard()).getReceiver().onBatch(senderId, message));
     messenger.registerHandler(
-        MessageType.TRANSFER_REJECTION,
         TransferRejection.class,
         (senderId, message) ->
             ownership.getMember(message.shard()).onTransferRejection(senderId, message));
     messenger.registerHandler(
-        MessageType.COPY_ACKNOWLEDGEMENT,
         CopyAcknowledgement.class,
         (senderId, message) ->
             ownership.getMember(message.shard()).onCopyAcknowledgement(senderId, message));
@@ -106,7 +99,6 @@ final class ShardMessageRouter {
 
   void subscribeToRecoveryMessages(ReplicaResponder replicaResponder) {
     messenger.registerHandler(
-        MessageType.LOG_QUERY,
         LogQuery.class,
         requireEpoch(
             (senderId, message, member, recovery) -> {
@@ -118,12 +110,10 @@ final class ShardMessageRouter {
               }
             }));
     messenger.registerHandler(
-        MessageType.LOG_SUMMARY,
         LogSummary.class,
         requireEpoch(
             (senderId, message, member, recovery) -> recovery.onSummary(senderId, message)));
     messenger.registerHandler(
-        MessageType.REPLICA_QUERY,
         ReplicaQuery.class,
         requireEpoch(
             (senderId, message, member, recovery) ->

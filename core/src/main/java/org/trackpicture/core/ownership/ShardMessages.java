@@ -6,6 +6,7 @@ import org.trackpicture.core.facts.ShardRecord;
 import org.trackpicture.core.facts.ShardRecords;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.SentAs;
 import org.trackpicture.core.replication.log.LogEntry;
 import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.wire.ByteReader;
@@ -40,32 +41,20 @@ final class ShardMessages {
   }
 
   /** The sender has sealed the epoch of {@code grant}. */
-  record SealNotice(Grant grant) implements GrantMessage {
-    @Override
-    public MessageType getType() {
-      return MessageType.SEAL_NOTICE;
-    }
-  }
+  @SentAs(MessageType.SEAL_NOTICE)
+  record SealNotice(Grant grant) implements GrantMessage {}
 
   /** Requests a {@link LogSummary}. */
-  record LogQuery(Grant grant) implements GrantMessage {
-    @Override
-    public MessageType getType() {
-      return MessageType.LOG_QUERY;
-    }
-  }
+  @SentAs(MessageType.LOG_QUERY)
+  record LogQuery(Grant grant) implements GrantMessage {}
 
   /**
    * The sender has proposed a grant that names the receiver.
    *
    * @param isDelegated whether the receiver is asked to run the vote
    */
-  record ProposalNotice(Grant proposal, boolean isDelegated) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.PROPOSAL_NOTICE;
-    }
-  }
+  @SentAs(MessageType.PROPOSAL_NOTICE)
+  record ProposalNotice(Grant proposal, boolean isDelegated) implements Message {}
 
   /**
    * The owner's next batch: the entries that every follower gets, and what only the members need.
@@ -74,6 +63,7 @@ final class ShardMessages {
    * @param gateIds the candidates that must sync it before the first standby gives notice
    * @param commitIndex the last index that the owner knows to be saved in this epoch, or -1
    */
+  @SentAs(MessageType.APPEND)
   record Append(
       int shard,
       List<LogEntry> entries,
@@ -90,11 +80,6 @@ final class ShardMessages {
     @Override
     public int epoch() {
       return getLastEntry().end().epoch();
-    }
-
-    @Override
-    public MessageType getType() {
-      return MessageType.APPEND;
     }
 
     @Override
@@ -131,12 +116,8 @@ final class ShardMessages {
   }
 
   /** A standby has synced the log of {@code epoch} up to {@code index}, at that cluster time. */
+  @SentAs(MessageType.NOTICE)
   record Notice(int shard, int epoch, long index, long syncedAtMillis) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.NOTICE;
-    }
-
     @Override
     public void writeTo(ByteWriter writer) {
       writer
@@ -161,6 +142,7 @@ final class ShardMessages {
    * @param firstIncarnationNumber see {@link DiskIdentity}
    * @param hasStoppedCleanly whether its disk has the last record of the member at that post
    */
+  @SentAs(MessageType.LOG_SUMMARY)
   record LogSummary(
       int shard,
       int epoch,
@@ -168,32 +150,19 @@ final class ShardMessages {
       long firstIncarnationNumber,
       LogPosition position,
       boolean hasStoppedCleanly)
-      implements ShardMessage {
-    @Override
-    public MessageType getType() {
-      return MessageType.LOG_SUMMARY;
-    }
-  }
+      implements ShardMessage {}
 
   /** Requests the receiver's state of a shard, if its index is above {@code knownIndex}. */
-  record ReplicaQuery(Grant grant, @Signed long knownIndex) implements GrantMessage {
-    @Override
-    public MessageType getType() {
-      return MessageType.REPLICA_QUERY;
-    }
-  }
+  @SentAs(MessageType.REPLICA_QUERY)
+  record ReplicaQuery(Grant grant, @Signed long knownIndex) implements GrantMessage {}
 
   /**
    * The answer to a {@link ReplicaQuery}.
    *
    * @param snapshot empty if there is nothing newer
    */
+  @SentAs(MessageType.REPLICA_ANSWER)
   record ReplicaAnswer(int shard, int epoch, byte[] snapshot) implements ShardMessage {
-    @Override
-    public MessageType getType() {
-      return MessageType.REPLICA_ANSWER;
-    }
-
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeUnsigned(shard).writeUnsigned(epoch).writeBytes(snapshot);
@@ -208,19 +177,11 @@ final class ShardMessages {
   }
 
   /** A standby's request for a {@link RoleAnswer}, with its own monotonic time. */
-  record RoleQuery(@Signed long sentMillis) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.ROLE_QUERY;
-    }
-  }
+  @SentAs(MessageType.ROLE_QUERY)
+  record RoleQuery(@Signed long sentMillis) implements Message {}
 
   /** The {@code shards} in which the sender is a member and is not replacing the receiver. */
+  @SentAs(MessageType.ROLE_ANSWER)
   record RoleAnswer(@Signed long sentMillis, long excessDelayMillis, List<Integer> shards)
-      implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.ROLE_ANSWER;
-    }
-  }
+      implements Message {}
 }

@@ -7,6 +7,7 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.SentAs;
 import org.trackpicture.core.ownership.ShardMessages.GrantMessage;
 import org.trackpicture.core.replication.log.LogEntry;
 import org.trackpicture.core.replication.log.LogPosition;
@@ -39,6 +40,7 @@ final class TransferMessages {
    * @param hasAllTombstones whether every tombstone comes from the chunks
    * @param tail the last entries, which the first standby serves
    */
+  @SentAs(MessageType.TRANSFER_START)
   record TransferStart(
       Grant grant,
       long transferId,
@@ -49,11 +51,6 @@ final class TransferMessages {
       boolean hasAllTombstones,
       List<LogEntry> tail)
       implements GrantMessage {
-    @Override
-    public MessageType getType() {
-      return MessageType.TRANSFER_START;
-    }
-
     /** Returns whether the receiver ignores {@code state} in its replica. */
     boolean replacesTombstone(TrackState state, ClusterSettings settings) {
       return state.dropped()
@@ -67,13 +64,9 @@ final class TransferMessages {
    * @param digest in the last chunk, that of every track and tombstone of the whole shard
    */
   @SuppressWarnings("ArrayRecordComponent")
+  @SentAs(MessageType.TRANSFER_CHUNK)
   record TransferChunk(int shard, long transferId, byte[] batch, boolean isLast, long digest)
       implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.TRANSFER_CHUNK;
-    }
-
     static long computeDigest(Collection<TrackState> states) {
       long digest = 0;
       for (TrackState state : states) {
@@ -92,6 +85,7 @@ final class TransferMessages {
    *     Placement#NO_POST}
    */
   @SuppressWarnings("ArrayRecordComponent")
+  @SentAs(MessageType.TRANSFER_BATCH)
   record TransferBatch(
       int shard,
       long transferId,
@@ -99,39 +93,26 @@ final class TransferMessages {
       byte[] batch,
       List<Integer> tags,
       @Signed int gateId)
-      implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.TRANSFER_BATCH;
-    }
-  }
+      implements Message {}
 
   /**
    * The base did not lead to the sender's log. The other components describe the receiver's
    * replica. A stream announces watermarks only every few seconds, so its as-of time can be later.
    */
+  @SentAs(MessageType.TRANSFER_REJECTION)
   record TransferRejection(
       int shard,
       long transferId,
       long watermark,
       @Signed long asOfClusterMillis,
       boolean lacksTombstones)
-      implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.TRANSFER_REJECTION;
-    }
-  }
+      implements Message {}
 
   /**
    * A candidate has synced a log that ends at {@code position}. From the owner to the first standby
    * it means that no entry up to there waits for any candidate.
    */
+  @SentAs(MessageType.COPY_ACKNOWLEDGEMENT)
   record CopyAcknowledgement(int shard, int epoch, long incarnationNumber, LogPosition position)
-      implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.COPY_ACKNOWLEDGEMENT;
-    }
-  }
+      implements Message {}
 }

@@ -71,8 +71,7 @@ final class HistoryExchange {
     this.localHistory = localHistory;
     this.rosterRequester = rosterRequester;
     startMillis = clock.getMonotonicMillis();
-    messenger.registerHandler(
-        MessageType.HISTORY_STATEMENT, HistoryStatement.class, this::onStatement);
+    messenger.registerHandler(HistoryStatement.class, this::onStatement);
   }
 
   void onForeignDatagram(int peerId) {

@@ -4,6 +4,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.SentAs;
 
 /**
  * The only message between posts of different histories. It travels outside any session.
@@ -16,6 +17,7 @@ import org.trackpicture.core.messaging.MessageType;
  * @param promisedId the new history that the sender will adopt from any post that has it
  * @param isOffer whether the sender is founding {@code promisedId}, and requests a promise
  */
+@SentAs(MessageType.HISTORY_STATEMENT)
 record HistoryStatement(
     boolean isReply,
     UUID historyId,
@@ -29,9 +31,4 @@ record HistoryStatement(
     int minNextEra,
     @Nullable UUID promisedId,
     boolean isOffer)
-    implements Message {
-  @Override
-  public MessageType getType() {
-    return MessageType.HISTORY_STATEMENT;
-  }
-}
+    implements Message {}

@@ -40,7 +40,6 @@ import org.trackpicture.core.link.LinkListener;
 import org.trackpicture.core.merge.AliasRouter;
 import org.trackpicture.core.merge.MergeCoordinator;
 import org.trackpicture.core.merge.MergeIndex;
-import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.Ownership;
 import org.trackpicture.core.ownership.OwnershipFactory;
@@ -224,9 +223,7 @@ public final class Post {
     new ForwardReceiver(clock, settings, messenger, localPost, membership, ownership, ingress)
         .registerHandlers();
     messenger.registerHandler(
-        MessageType.DRAIN_REQUEST,
-        DrainRequest.class,
-        (senderId, request) -> setDraining(request.draining()));
+        DrainRequest.class, (senderId, request) -> setDraining(request.draining()));
     if (host.storage().hadWriteFailure()) {
       dissemination.getStoredPicture().revokeRestoredCoverage();
     }

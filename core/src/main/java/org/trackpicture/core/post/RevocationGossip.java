@@ -9,18 +9,15 @@ import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.messaging.SentAs;
 
 /**
  * Passes the signed revocations that the roster lacks to every peer that is heard, once per
  * session. The host verifies and stores them, so a post passes on only what is genuine.
  */
 final class RevocationGossip {
-  record Notice(String credentialId, String signature) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.REVOCATION;
-    }
-  }
+  @SentAs(MessageType.REVOCATION)
+  record Notice(String credentialId, String signature) implements Message {}
 
   private final Links links;
   private final Messenger messenger;
@@ -34,7 +31,6 @@ final class RevocationGossip {
     this.localPost = localPost;
     this.listener = listener;
     messenger.registerHandler(
-        MessageType.REVOCATION,
         Notice.class,
         (senderId, notice) ->
             listener.onSignedRevocation(notice.credentialId(), notice.signature()));

@@ -18,6 +18,7 @@ import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.messaging.SentAs;
 import org.trackpicture.core.wire.RecordCodec;
 
 /**
@@ -49,12 +50,8 @@ public final class UnsavedFactsExchange {
    * The facts of a sensor's tracks differ mostly in their positions, so a batch compresses well.
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record CompressedBatch(byte[] bytes) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.UNSAVED_FACTS;
-    }
-  }
+  @SentAs(MessageType.UNSAVED_FACTS)
+  record CompressedBatch(byte[] bytes) implements Message {}
 
   /** An id keeps its position in a queue when it changes, so a frequent one starves no other. */
   private static final class PeerQueue {
@@ -98,7 +95,6 @@ public final class UnsavedFactsExchange {
     this.messenger = messenger;
     this.membership = membership;
     messenger.registerHandler(
-        MessageType.UNSAVED_FACTS,
         CompressedBatch.class,
         (senderId, message) ->
             receiver.accept(
