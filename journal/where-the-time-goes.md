@@ -1,5 +1,58 @@
 # Where the time goes
 
-**Question.** At full size, how far is a report's time from the least that the links allow, which stage takes the difference, and
-why is the slowest post the slowest? A run with 24 posts needs 32 otherwise idle cores, and one with 96 or 240 needs separate machines.
-`brigade` gives the table. `field` and the fault scenarios then show the traffic that the system handles badly.
+`lab run`, `lab simulate-scenario` and `lab merge` write these tables to `time.md`. Repeat them after each large change.
+
+## How each figure is counted
+
+- **The floor** is the sum of the links' delays on each report's path under the best placement: a post owns its home shards, and the
+  nearest fast posts have all other roles. It has no batching, loss, sync or computing. A hop takes 300 ms between satellite posts, and
+  175 ms to a radio. A takeover's floor is 1.2 s plus the suspicion timeout.
+- **Submit to owner** is not visible to a client. It is the difference between the first two rows: a forwarded report, and one at its owner.
+- **A post's time** comes from the kernel's `schedstat` of the protocol thread, `/proc/stat`, the bytes of its link, and its metric of
+  syncs. Computing, sending and syncing overlap, so only the three rows of the protocol thread add up to 100%.
+
+## `brigade` at `5296f289`
+
+24 posts, 60,000 tracks and 20,000 reports/s, seed 8, 120 s after the warm-up, on one machine with 32 cores. Its host withheld 6% of the
+processor time. The protocol thread's rows are from separate samples of the same counters; this run did not record syncs.
+
+| Stage of a report, ms | Floor, p50 / p99 | p50, median post | p99, median post | p99, 90% of posts | p99, worst post |
+| --- | --- | --- | --- | --- | --- |
+| Submit to saved, at a fast owner | 300 / 300 | 363 | 422 | 657 | 662 |
+| Submit to saved, forwarded by a fast post | 600 / 600 | 661 | 766 | 962 | 1475 |
+| Submit to saved, at a radio | 175 / 475 | 312 | 872 | 890 | 890 |
+| Saved to shown, fast posts | 300 / 300 | 350 | 409 | 425 | 426 |
+| Submit to shown, fast posts | 600 / 900 | 732 | 1166 | 1187 | **1191** |
+| Saved to shown, radios | 475 / 475 | 815 | 1772 | 1874 | 1874 |
+| Submit to shown, radios | 775 / 1075 | 1301 | 2279 | 2391 | **2391** |
+
+| Phase, ms | Count | Half finished | 90% finished | Last |
+| --- | --- | --- | --- | --- |
+| Start, fast posts: the warm-up's last second with a p99 over 2 s | 16 | 0 | 0 | 0 |
+| `kill kestrel`: shards that lost their owner save again | 2 | 2003 | 2020 | 2020 |
+| `kill kestrel`: shards that lost their standby save again | 10 | 2199 | 2280 | 2282 |
+| Convergence of the restarted post | 1 | 6909 | 6909 | 6909 |
+
+| Posts by their saved-to-shown p99 | Fast, median | Fast, worst | Radio, median | Radio, worst |
+| --- | --- | --- | --- | --- |
+| Saved to shown p99, ms | 409 | 426 | 1772 | 1874 |
+| Slowest 1%: until sent / resent / saved / shown, ms | 12 / 23 / 1039 / 353 | 11 / 19 / 1048 / 416 | 12 / 14 / 707 / 1778 | 11 / 12 / 732 / 1868 |
+| Whole process, % of a core | 69 | 77 | 33 | 32 |
+| Protocol thread computes, % | 43 | 52 | 16 | 16 |
+| It waits for a processor, % | 2 | 2 | 1 | 1 |
+| It waits for input or a timer, % | 55 | 46 | 83 | 83 |
+| Uplink is busy, % | 26 | 27 | 59 | 59 |
+| Downlink is busy, % | 23 | 27 | **94** | **95** |
+
+**Fast posts mostly wait for propagation.** It is 600 of a typical report's 732 ms. Of the rest, 63 ms pass until it is saved and 50 after
+that, in batches and syncs. The p99 is 1.3 times its floor. The posts differ by 2%, so no machine forms a tail: the slowest reports are
+the forwarded ones, and those that wait for the takeover.
+
+**Radios are last because their downlinks are full.** They compute a sixth of the time. An update takes 340 ms more than the floor from
+its saving to a radio's console, and the slowest 1% take 1.4 s more. The p99 is 2.2 times its floor at every radio alike.
+
+## The question for 96 machines
+
+One machine with 32 cores cannot run 96 posts that each apply 200,000 updates a second, and the simulator's processing takes no time.
+Does the worst of 96 posts stay within 2 s at 200,000 and at 300,000 reports/s? What ends first, the protocol thread or a link, and what
+happens beyond that, at 400,000?

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.agent.Agent;
 import org.trackpicture.lab.agent.AgentSettings;
+import org.trackpicture.lab.agent.FederatedWorkloads;
 import org.trackpicture.lab.agent.PostSampler;
 import org.trackpicture.lab.agent.Workload;
 import org.trackpicture.lab.cluster.ClusterDescriptor;
@@ -88,9 +89,23 @@ final class LabAgentCommand implements Callable<Integer> {
           "Planned faults, as for 'lab merge'. Sensors then move at once when their post goes down.")
   @Nullable Path faultsFile;
 
+  @Option(
+      names = "--cluster-index",
+      paramLabel = "N",
+      description =
+          "Which cluster of a federated scenario --cluster describes. Default: ${DEFAULT-VALUE}.")
+  int clusterIndex;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Workload workload = workloadOptions.createWorkload();
+    FederatedWorkloads federated = workloadOptions.createFederatedWorkloads();
+    List<Workload> clusters =
+        federated == null ? List.of(workloadOptions.createWorkload()) : federated.clusters();
+    if (clusterIndex < 0 || clusterIndex >= clusters.size()) {
+      throw new LabException(
+          "--cluster-index " + clusterIndex + " is outside 0.." + (clusters.size() - 1));
+    }
+    Workload workload = clusters.get(clusterIndex);
     if (startMillis + workload.scenario().getLoadMillis() < System.currentTimeMillis()
         || startMillis > System.currentTimeMillis() + Duration.ofDays(1).toMillis()) {
       throw new LabException(

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.lab.agent.FederatedWorkloads;
+import org.trackpicture.lab.cluster.LabException;
 import org.trackpicture.lab.run.HistoryMerger;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,6 +45,12 @@ final class LabMergeCommand implements Callable<Integer> {
       description = "How long to wait for a URL that is not served yet. Default: ${DEFAULT-VALUE}.")
   int waitSeconds = 180;
 
+  @Option(
+      names = "--federation",
+      paramLabel = "SCENARIO",
+      description = "The scenario of a federated run, which must state the agents' seed and times.")
+  @Nullable Path federationFile;
+
   @Parameters(
       arity = "1..*",
       paramLabel = "HISTORY",
@@ -51,9 +59,20 @@ final class LabMergeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    return LabRunCommand.printResult(
-        new HistoryMerger(outputDirectory, Duration.ofSeconds(waitSeconds))
-            .mergeHistories(locations, faultsFile, clockErrorMillis),
-        outputDirectory);
+    HistoryMerger merger = new HistoryMerger(outputDirectory, Duration.ofSeconds(waitSeconds));
+    if (federationFile == null) {
+      return LabRunCommand.printResult(
+          merger.mergeHistories(locations, faultsFile, clockErrorMillis), outputDirectory);
+    }
+    LabWorkloadOptions options = new LabWorkloadOptions();
+    options.scenarioFile = federationFile;
+    FederatedWorkloads workloads = options.createFederatedWorkloads();
+    if (workloads == null) {
+      throw new LabException("--federation " + federationFile + " has no [federation] table");
+    }
+    return merger.mergeFederation(
+            workloads, locations, faultsFile, clockErrorMillis, System.out::println)
+        ? 1
+        : 0;
   }
 }

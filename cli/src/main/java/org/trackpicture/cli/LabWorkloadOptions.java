@@ -72,8 +72,7 @@ public final class LabWorkloadOptions {
   public Workload createWorkload() throws IOException {
     if (FederationSettings.loadFile(scenarioFile) != null) {
       throw new LabException(
-          scenarioFile
-              + " has several clusters, which only `lab run` and `lab simulate-scenario` start");
+          scenarioFile + " has several clusters, which this command does not support");
     }
     return createWorkload(seed);
   }

@@ -45,6 +45,7 @@ public final class Agent implements Closeable {
   private static final int MAX_SENSOR_LOOP_COUNT = 4;
   private static final int MAX_CONSOLE_LOOP_COUNT = 8;
   private static final int SETTLE_POLL_MILLIS = 500;
+  private static final int METRICS_INTERVAL_MILLIS = 30_000;
 
   /** Other agents' last reports can be saved this long after the load ends. */
   private static final int REMOTE_RESULT_MILLIS = 8000;
@@ -117,6 +118,7 @@ public final class Agent implements Closeable {
             Runtime.getRuntime().availableProcessors(),
             plans.stream().map(ConsolePlanner.Plan::info).toList());
     recorder = new Recorder(run, new HistoryWriter(settings.historyDirectory(), header));
+    recorder.setHasBorders(!settings.workload().borderLoads().isEmpty());
     router = new SensorRouter(recorder, clock::getMillis);
     roles = new RoleTable(recorder, router);
     monitor = new StatusMonitor(probe, recorder, clock, router, roles);
@@ -241,8 +243,7 @@ public final class Agent implements Closeable {
           });
       Thread.sleep(pendingConsoles.isEmpty() ? 0 : SETTLE_POLL_MILLIS);
     }
-    recorder.flushRecords(clock.getMillis());
-    recorder.writer.addEndMarker(clock.getMillis());
+    recorder.endHistory(clock.getMillis());
   }
 
   private void loadReferencePictures(int deadlineMillis) throws InterruptedException {
@@ -300,6 +301,11 @@ public final class Agent implements Closeable {
           },
           1000L * index / postIndexes.size(),
           1000,
+          TimeUnit.MILLISECONDS);
+      timer.scheduleAtFixedRate(
+          () -> monitor.pollSyncTime(postIndex),
+          (long) METRICS_INTERVAL_MILLIS * index / postIndexes.size(),
+          METRICS_INTERVAL_MILLIS,
           TimeUnit.MILLISECONDS);
     }
     timer.scheduleAtFixedRate(

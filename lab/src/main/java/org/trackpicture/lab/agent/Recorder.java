@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.LongArrayList;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.lab.history.Event;
@@ -16,6 +16,7 @@ import org.trackpicture.lab.history.HistoryHeader;
 import org.trackpicture.lab.history.HistoryWriter;
 import org.trackpicture.lab.history.Outcome;
 import org.trackpicture.lab.history.Submission;
+import org.trackpicture.lab.history.ViolationKind;
 import org.trackpicture.lab.load.Border;
 
 /**
@@ -23,12 +24,7 @@ import org.trackpicture.lab.load.Border;
  * Thread-safe.
  */
 public final class Recorder {
-  /**
-   * Gets each update of a {@link Border}'s track at a measured console. Times are since the start.
-   */
-  public interface BorderListener {
-    void onShown(int postIndex, String trackId, long observedMillis, int shownMillis);
-  }
+  private record BorderTrack(int postIndex, String trackId) {}
 
   public final HistoryHeader.Run run;
   public final HistoryWriter writer;
@@ -39,7 +35,8 @@ public final class Recorder {
   private final Map<String, String> primaryIdsByAlias = new ConcurrentHashMap<>();
   private final long[] resultCounts = new long[Outcome.values().length];
 
-  private volatile @Nullable BorderListener borderListener;
+  private final Map<BorderTrack, LongArrayList> timesByBorderTrack = new HashMap<>();
+  private volatile boolean hasBorders;
 
   public Recorder(HistoryHeader.Run run, HistoryWriter writer) {
     this.run = run;
@@ -47,18 +44,48 @@ public final class Recorder {
     run.lab().getPostNames().forEach(name -> postIndexByName.put(name, postIndexByName.size()));
   }
 
-  /** The history then omits the tracks of the borders, which another cluster reports too. */
-  public void setBorderListener(BorderListener listener) {
-    borderListener = listener;
+  /**
+   * Another cluster also reports the tracks of a {@link Border}, so the history then has only the
+   * times at which a sample of them was shown.
+   */
+  public void setHasBorders(boolean hasBorders) {
+    this.hasBorders = hasBorders;
   }
 
   /** Takes a measured console's update of a track that the history omits. */
   public void onUnsampledUpdate(
       int postIndex, String trackId, long observedAtMillis, int nowMillis) {
-    BorderListener listener = borderListener;
-    if (listener != null && trackId.contains(Border.ID_PART)) {
-      listener.onShown(postIndex, trackId, observedAtMillis - run.startMillis(), nowMillis);
+    if (!isBorderTrack(trackId)) {
+      return;
     }
+    if (trackId.indexOf(':') != trackId.lastIndexOf(':')) {
+      writer.addViolation(
+          nowMillis,
+          ViolationKind.DUPLICATE_UPDATE,
+          () -> trackId + " is a second symbol of a track");
+    }
+    if (trackId.endsWith("0")) {
+      synchronized (timesByBorderTrack) {
+        LongArrayList times =
+            timesByBorderTrack.computeIfAbsent(
+                new BorderTrack(postIndex, trackId), unused -> new LongArrayList());
+        times.addLong(observedAtMillis - run.startMillis());
+        times.addLong(nowMillis);
+      }
+    }
+  }
+
+  /** Writes the remaining records, and marks the history as complete. */
+  public void endHistory(int nowMillis) {
+    synchronized (timesByBorderTrack) {
+      timesByBorderTrack.forEach(
+          (track, times) ->
+              writer.addEvent(
+                  new Event.BorderTrackShown(
+                      nowMillis, track.postIndex(), track.trackId(), times.toLongArray())));
+    }
+    flushRecords(nowMillis);
+    writer.addEndMarker(nowMillis);
   }
 
   public void addSubmission(String trackId, Submission submission) {
@@ -143,6 +170,10 @@ public final class Recorder {
 
   private boolean isSampled(String trackId) {
     return Math.floorMod(Hashes.combineHashes(1, trackId.hashCode()), run.sampling()) == 0
-        && (borderListener == null || !trackId.contains(Border.ID_PART));
+        && !isBorderTrack(trackId);
+  }
+
+  private boolean isBorderTrack(String trackId) {
+    return hasBorders && trackId.contains(Border.ID_PART);
   }
 }

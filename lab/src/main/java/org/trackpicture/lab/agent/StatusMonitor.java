@@ -15,6 +15,19 @@ record StatusMonitor(
     probe.fetchStatus(postIndex).thenAccept(status -> recordStatus(postIndex, status));
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // fetchMetric turns each failure into no value.
+  void pollSyncTime(int postIndex) {
+    probe
+        .fetchMetric(postIndex, "storage_sync_seconds")
+        .thenAccept(
+            value ->
+                value.ifPresent(
+                    seconds ->
+                        recorder.writer.addEvent(
+                            new Event.SyncSample(
+                                clock.getMillis(), postIndex, Math.round(1000 * seconds)))));
+  }
+
   private void recordStatus(int postIndex, JsonNode status) {
     int nowMillis = clock.getMillis();
     router.onPostState(postIndex, status.path("state").asText());

@@ -101,6 +101,10 @@ public record Workload(
   public Stream<LoadReport> openReports(IntPredicate postFilter) throws IOException {
     Stream<LoadReport> reports = openOwnReports(postFilter);
     for (Supplier<Stream<LoadReport>> border : borderLoads) {
+      // Only fast posts report in a border, so the search for a radio's first report would not end.
+      if (FederatedWorkloads.getFastPostIndexes(scenario).stream().noneMatch(postFilter::test)) {
+        break;
+      }
       reports =
           mergeReports(
               reports.iterator(),

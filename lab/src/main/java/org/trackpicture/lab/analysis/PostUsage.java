@@ -28,10 +28,12 @@ public final class PostUsage {
   }
 
   private final HistoryHeader.Run run;
+  private final List<Event.PostSample> samples;
   private final List<Step> steps = new ArrayList<>();
 
   PostUsage(HistoryHeader.Run run, List<Event.PostSample> samples) {
     this.run = run;
+    this.samples = samples;
     for (int index = 1; index < samples.size(); index++) {
       Event.PostSample previous = samples.get(index - 1);
       Event.PostSample sample = samples.get(index);
@@ -55,6 +57,28 @@ public final class PostUsage {
   /** Returns the mean over the load after the warm-up, while the post ran. */
   public double getCpuCores() {
     return getRatePerMilli(Step::cpuMillis, run.warmupMillis(), run.getLoadEndMillis());
+  }
+
+  /** Returns the share of the load after the warm-up, while the post ran. */
+  double getTimeShare(ToLongFunction<Event.ThreadTimes> timeMillis) {
+    double sumMillis = 0;
+    double elapsedMillis = 0;
+    for (int index = 1; index < samples.size(); index++) {
+      Event.PostSample previous = samples.get(index - 1);
+      Event.PostSample sample = samples.get(index);
+      if (previous.processId() == sample.processId()
+          && previous.protocolTimes() != null
+          && sample.protocolTimes() != null
+          && previous.atMillis() >= run.warmupMillis()
+          && previous.atMillis() < run.getLoadEndMillis()) {
+        sumMillis +=
+            (double)
+                (timeMillis.applyAsLong(sample.protocolTimes())
+                    - timeMillis.applyAsLong(previous.protocolTimes()));
+        elapsedMillis += sample.atMillis() - previous.atMillis();
+      }
+    }
+    return sumMillis / elapsedMillis;
   }
 
   public double getMaxResidentMib() {

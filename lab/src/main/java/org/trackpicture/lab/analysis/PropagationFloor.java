@@ -1,7 +1,9 @@
 package org.trackpicture.lab.analysis;
 
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.trackpicture.lab.cluster.LabPost;
@@ -19,6 +21,7 @@ final class PropagationFloor {
   final Histogram submitToShown = new Histogram(3);
   final Histogram savedToShown = new Histogram(3);
 
+  private final Map<WritePath, Histogram> submitToSavedByPath = new EnumMap<>(WritePath.class);
   private final int[] delayMillisByPost;
   private final List<Integer> preferredPosts;
 
@@ -43,6 +46,10 @@ final class PropagationFloor {
         .ifPresent(viewerIndex -> addReports(history, viewerIndex, radio));
   }
 
+  Histogram getSubmitToSaved(WritePath path) {
+    return submitToSavedByPath.computeIfAbsent(path, unused -> new Histogram(3));
+  }
+
   private void addReports(History history, int viewerIndex, boolean isRelayed) {
     List<String> postNames = history.run().lab().getPostNames();
     for (TrackHistory track : history.tracks()) {
@@ -54,10 +61,12 @@ final class PropagationFloor {
           getHopMillis(standbyIndex, sourceIndex) + getHopMillis(sourceIndex, viewerIndex);
       for (Submission report : track.submissions()) {
         savedToShown.recordValue(shownMillis);
-        submitToShown.recordValue(
+        long savedMillis =
             (long) getHopMillis(report.postIndex(), ownerIndex)
-                + getHopMillis(ownerIndex, standbyIndex)
-                + shownMillis);
+                + getHopMillis(ownerIndex, standbyIndex);
+        getSubmitToSaved(WritePath.classify(history.run(), report.postIndex(), ownerIndex))
+            .recordValue(savedMillis);
+        submitToShown.recordValue(savedMillis + shownMillis);
       }
     }
   }

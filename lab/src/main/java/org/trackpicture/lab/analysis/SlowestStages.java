@@ -1,5 +1,6 @@
 package org.trackpicture.lab.analysis;
 
+import java.util.Locale;
 import java.util.function.IntPredicate;
 
 /**
@@ -45,6 +46,19 @@ public record SlowestStages(
     }
     return new SlowestStages(
         sums[0] / reportCount, sums[1] / reportCount, sums[2] / reportCount, sums[3] / reportCount);
+  }
+
+  /** Returns an empty string without reports. */
+  String formatStages() {
+    return Double.isNaN(sendMillis)
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            "%.0f / %.0f / %.0f / %.0f",
+            sendMillis,
+            resendMillis,
+            saveMillis,
+            showMillis);
   }
 
   private static void addStages(double[] sums, int startMillis, int... stageEndMillis) {

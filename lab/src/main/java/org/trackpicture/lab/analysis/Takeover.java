@@ -1,5 +1,7 @@
 package org.trackpicture.lab.analysis;
 
+import java.util.List;
+
 /**
  * The slowest shard's interruption after one fault.
  *
@@ -11,6 +13,10 @@ public record Takeover(
     int atMillis,
     boolean ownerLost,
     boolean singleLoss,
-    int shardCount,
+    List<Integer> shardDurationsMillis,
     int slowestShard,
-    int durationMillis) {}
+    int durationMillis) {
+  public int shardCount() {
+    return shardDurationsMillis.size();
+  }
+}

@@ -190,7 +190,7 @@ final class TakeoverAnalyzer {
                     outage.startMillis(),
                     ownerLost,
                     isSingleLoss(outage),
-                    durationsByShard.size(),
+                    List.copyOf(durationsByShard.values()),
                     slowest.getKey(),
                     slowest.getValue()));
   }

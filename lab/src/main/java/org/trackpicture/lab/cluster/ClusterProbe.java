@@ -13,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads {@code /v1/status} from the posts of a cluster. Thread-safe. */
@@ -49,15 +50,34 @@ public final class ClusterProbe {
 
   /** Completes with a missing node if the post does not answer with a status. */
   public CompletableFuture<JsonNode> fetchStatus(int postIndex) {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create(cluster.posts().get(postIndex).url() + "/v1/status"))
-            .header("Authorization", "Bearer " + cluster.token())
-            .timeout(TIMEOUT)
-            .build();
     return client
-        .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+        .sendAsync(createRequest(postIndex, "/v1/status"), HttpResponse.BodyHandlers.ofByteArray())
         .thenApply(ClusterProbe::parseStatus)
         .exceptionally(failure -> LabJson.MAPPER.missingNode());
+  }
+
+  /**
+   * Completes with nothing if the post does not answer with a metric whose name has {@code name}.
+   */
+  public CompletableFuture<OptionalDouble> fetchMetric(int postIndex, String name) {
+    return client
+        .sendAsync(createRequest(postIndex, "/metrics"), HttpResponse.BodyHandlers.ofString())
+        .thenApply(
+            response ->
+                response
+                    .body()
+                    .lines()
+                    .filter(line -> !line.startsWith("#") && line.contains(name))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                    .findFirst())
+        .exceptionally(failure -> OptionalDouble.empty());
+  }
+
+  private HttpRequest createRequest(int postIndex, String path) {
+    return HttpRequest.newBuilder(URI.create(cluster.posts().get(postIndex).url() + path))
+        .header("Authorization", "Bearer " + cluster.token())
+        .timeout(TIMEOUT)
+        .build();
   }
 
   /** Sends an administrator's command to the first post. Returns the failure, if it has one. */

@@ -52,7 +52,11 @@ public sealed interface Event {
   record StatusShown(int atMillis, int consoleIndex, long lagMillis, boolean warned)
       implements Event {}
 
-  /** Cumulative resource counters of a post. The byte counts are 0 without a link interface. */
+  /**
+   * Cumulative resource counters of a post. The byte counts are 0 without a link interface.
+   *
+   * @param protocolTimes null in the simulator, and if the kernel does not count them
+   */
   record PostSample(
       int atMillis,
       int postIndex,
@@ -60,7 +64,26 @@ public sealed interface Event {
       long cpuMillis,
       long residentKib,
       long receivedBytes,
-      long sentBytes)
+      long sentBytes,
+      @Nullable ThreadTimes protocolTimes)
+      implements Event {}
+
+  /**
+   * How long a thread has run, and has waited for a processor.
+   *
+   * @param stolenMillis how long the host has withheld each of the machine's processors, on average
+   */
+  record ThreadTimes(long runMillis, long runQueueMillis, long stolenMillis) {}
+
+  /** The time for which a post's process has waited for syncs, according to its metrics. */
+  record SyncSample(int atMillis, int postIndex, long syncMillis) implements Event {}
+
+  /**
+   * What a measured console showed of a track in a federation's border.
+   *
+   * @param timesMillis each update's observation time and the time at which it was shown, in turns
+   */
+  record BorderTrackShown(int atMillis, int postIndex, String trackId, long[] timesMillis)
       implements Event {}
 
   /**

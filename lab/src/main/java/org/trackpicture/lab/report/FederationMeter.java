@@ -12,17 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.agent.FederatedWorkloads;
-import org.trackpicture.lab.agent.Recorder;
 import org.trackpicture.lab.analysis.Analysis;
 import org.trackpicture.lab.cluster.Fault;
 import org.trackpicture.lab.cluster.LabJson;
 import org.trackpicture.lab.cluster.LabPost;
+import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.History;
 import org.trackpicture.lab.history.Limits;
-import org.trackpicture.lab.history.ViolationKind;
 import org.trackpicture.lab.load.Border;
 import org.trackpicture.lab.scenario.FederationSettings;
 import org.trackpicture.lab.scenario.Figure;
@@ -32,7 +30,6 @@ import org.trackpicture.lab.scenario.Scenario;
  * Measures how long a report in a {@link Border} takes to the fast posts of the neighbouring
  * cluster, for every tenth aircraft. Its clock stops when a measured console shows that observation
  * or a later one. A report counts unless the neighbour's own sensor covers the aircraft too.
- * Thread-safe.
  */
 public final class FederationMeter {
   private static final int SAMPLING = 10;
@@ -51,7 +48,7 @@ public final class FederationMeter {
   private final FederatedWorkloads workloads;
 
   /** Each has the observation time and the time at which it was shown, in turns. */
-  private final Map<Key, LongArrayList> timesByKey = new HashMap<>();
+  private final Map<Key, long[]> timesByKey = new HashMap<>();
 
   private final Map<String, Double> figures = new LinkedHashMap<>();
 
@@ -59,37 +56,34 @@ public final class FederationMeter {
     this.workloads = workloads;
   }
 
-  /**
-   * Makes the consoles of {@code recorder} report the tracks of the borders, which it then omits.
-   */
-  public void observeCluster(int cluster, Recorder recorder) {
-    recorder.setBorderListener(
-        (postIndex, trackId, observedMillis, shownMillis) -> {
-          if (trackId.indexOf(':') != trackId.lastIndexOf(':')) {
-            recorder.writer.addViolation(
-                shownMillis,
-                ViolationKind.DUPLICATE_UPDATE,
-                () -> trackId + " is a second symbol of a track");
-          }
-          if (trackId.endsWith("0")) {
-            addTimes(new Key(cluster, postIndex, trackId), observedMillis, shownMillis);
-          }
-        });
+  /** Analyzes the history of the cluster with {@code clusterIndex}. */
+  public interface ClusterAnalyzer {
+    Analysis analyzeCluster(int clusterIndex) throws IOException;
   }
 
-  private synchronized void addTimes(Key key, long observedMillis, long shownMillis) {
-    LongArrayList times = timesByKey.computeIfAbsent(key, unused -> new LongArrayList());
-    times.addLong(observedMillis);
-    times.addLong(shownMillis);
+  /** Checks the {@code history} in each cluster's subdirectory of {@code outputDirectory}. */
+  public boolean writeResults(Path outputDirectory, Consumer<String> output) throws IOException {
+    return writeResults(
+        cluster ->
+            Analysis.analyzeHistory(
+                History.loadHistory(
+                    List.of(
+                        outputDirectory
+                            .resolve(FederationSettings.getClusterName(cluster))
+                            .resolve("history")),
+                    List.of()),
+                0),
+        outputDirectory,
+        output);
   }
 
   /**
-   * Checks the history in each cluster's directory, and writes its files there. The {@code
-   * result.json} of {@code outputDirectory} has the federation's figures, and the greatest of the
-   * clusters' figures. Returns whether a promise was violated.
+   * Writes each cluster's files to its subdirectory. The {@code result.json} of {@code
+   * outputDirectory} has the federation's figures, and the greatest of the clusters' figures.
+   * Returns whether a promise was violated.
    */
-  public synchronized boolean writeResults(Path outputDirectory, Consumer<String> output)
-      throws IOException {
+  public boolean writeResults(
+      ClusterAnalyzer analyzer, Path outputDirectory, Consumer<String> output) throws IOException {
     boolean hasViolations = false;
     Map<String, @Nullable Object> contents = new LinkedHashMap<>();
     contents.put("scenario", workloads.getScenario(0).name());
@@ -98,11 +92,13 @@ public final class FederationMeter {
     Map<String, Double> maximums = new LinkedHashMap<>();
     for (int cluster = 0; cluster < workloads.clusters().size(); cluster++) {
       Path directory = outputDirectory.resolve(FederationSettings.getClusterName(cluster));
-      RunResult result =
-          new RunResult(
-              Analysis.analyzeHistory(
-                  History.loadHistory(List.of(directory.resolve("history")), List.of()), 0));
-      result.writeFiles(directory);
+      Analysis analysis = analyzer.analyzeCluster(cluster);
+      for (Event.BorderTrackShown shown :
+          analysis.history().getEvents(Event.BorderTrackShown.class)) {
+        timesByKey.put(new Key(cluster, shown.postIndex(), shown.trackId()), shown.timesMillis());
+      }
+      RunResult result = new RunResult(analysis);
+      result.writeFiles(Files.createDirectories(directory));
       output.accept("Cluster " + directory.getFileName() + "\n" + result.formatSummary() + "\n");
       hasViolations |= result.hasViolations();
       for (Figure figure : Figure.values()) {
@@ -212,15 +208,14 @@ public final class FederationMeter {
       String id = border.getTrackId(object);
       String shownId =
           id.startsWith(Border.ID_PART) ? FederationSettings.getClusterName(sender) + ":" + id : id;
-      LongArrayList times =
-          timesByKey.getOrDefault(new Key(receiver, postIndex, shownId), new LongArrayList());
+      long[] times = timesByKey.getOrDefault(new Key(receiver, postIndex, shownId), new long[0]);
       int index = 0;
       for (long scan = 0; border.staysInArea(object); scan++) {
         long submitMillis = border.getScanMillis(sender, object, scan);
         if (submitMillis > scenario.getLoadMillis() - TAIL_MILLIS) {
           break;
         }
-        while (index < times.size() && times.getLong(index) <= submitMillis - unitMillis) {
+        while (index < times.length && times[index] <= submitMillis - unitMillis) {
           index += 2;
         }
         if (submitMillis >= scenario.warmupMillis()
@@ -229,8 +224,8 @@ public final class FederationMeter {
           samples.add(
               new Sample(
                   submitMillis,
-                  index < times.size()
-                      ? times.getLong(index + 1)
+                  index < times.length
+                      ? times[index + 1]
                       : scenario.getLoadMillis() + Limits.CONVERGENCE_MILLIS));
         }
       }

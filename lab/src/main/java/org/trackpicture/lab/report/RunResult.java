@@ -15,6 +15,7 @@ import org.trackpicture.lab.analysis.Analysis;
 import org.trackpicture.lab.analysis.FaultImpact;
 import org.trackpicture.lab.analysis.FigureCalculator;
 import org.trackpicture.lab.analysis.RoleMove;
+import org.trackpicture.lab.analysis.TimeTable;
 import org.trackpicture.lab.cluster.LabJson;
 import org.trackpicture.lab.history.HistoryHeader;
 import org.trackpicture.lab.history.ViolationKind;
@@ -67,7 +68,7 @@ public final class RunResult {
     return analysis.violations().getCountsByKind().keySet();
   }
 
-  /** Writes {@code result.json} and {@code report.html}. */
+  /** Writes {@code result.json}, {@code report.html} and {@code time.md}. */
   public void writeFiles(Path directory) throws IOException {
     Map<String, @Nullable Object> contents = new LinkedHashMap<>(settings);
     contents.putAll(figures);
@@ -84,6 +85,7 @@ public final class RunResult {
     }
     Files.writeString(directory.resolve("result.json"), LabJson.formatValue(contents));
     Files.writeString(directory.resolve("report.html"), new HtmlReport(this).formatHtml());
+    Files.writeString(directory.resolve("time.md"), TimeTable.formatTables(analysis));
   }
 
   public String formatSummary() {

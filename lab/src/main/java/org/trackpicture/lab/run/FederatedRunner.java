@@ -46,7 +46,6 @@ public final class FederatedRunner {
             LabBuilds.THIS_BUILD,
             clusterCount);
     Thread stopHook = lab.addStopHook();
-    FederationMeter meter = new FederationMeter(workloads);
     ExecutorService executor = Executors.newCachedThreadPool();
     try (SessionPriority unused = new SessionPriority()) {
       Files.deleteIfExists(outputDirectory.resolve("result.json"));
@@ -77,10 +76,7 @@ public final class FederatedRunner {
                       directory,
                       line -> progress.accept(directory.getFileName() + ": " + line))
                   .recordHistory(
-                      lab.selectCluster(cluster),
-                      directory.resolve("history"),
-                      startMillis,
-                      recorder -> meter.observeCluster(cluster, recorder));
+                      lab.selectCluster(cluster), directory.resolve("history"), startMillis);
               return true;
             });
       }
@@ -99,7 +95,7 @@ public final class FederatedRunner {
       Lab.removeHook(stopHook);
     }
     progress.accept("Checking the histories");
-    return meter.writeResults(outputDirectory, progress);
+    return new FederationMeter(workloads).writeResults(outputDirectory, progress);
   }
 
   private static boolean separateClusters(

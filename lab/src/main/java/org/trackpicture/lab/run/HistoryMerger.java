@@ -11,11 +11,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.lab.agent.FederatedWorkloads;
 import org.trackpicture.lab.analysis.Analysis;
 import org.trackpicture.lab.cluster.Fault;
 import org.trackpicture.lab.cluster.FileTrees;
@@ -25,7 +29,9 @@ import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.History;
 import org.trackpicture.lab.history.HistoryFiles;
 import org.trackpicture.lab.history.HistoryHeader;
+import org.trackpicture.lab.report.FederationMeter;
 import org.trackpicture.lab.report.RunResult;
+import org.trackpicture.lab.scenario.Scenario;
 
 /**
  * Checks the histories of several agents together. A source is a directory or a {@link
@@ -68,6 +74,50 @@ public final class HistoryMerger {
   public RunResult mergeHistories(
       List<String> locations, @Nullable Path faultsFile, int minClockErrorMillis)
       throws IOException {
+    List<Source> sources = fetchSources(locations);
+    RunResult result = new RunResult(analyzeSources(sources, faultsFile, minClockErrorMillis));
+    result.writeFiles(outputDirectory);
+    return result;
+  }
+
+  /**
+   * Like {@link #mergeHistories}, for the agents of all clusters of {@code workloads}. A history's
+   * seed identifies its cluster. Returns whether a promise was violated.
+   */
+  public boolean mergeFederation(
+      FederatedWorkloads workloads,
+      List<String> locations,
+      @Nullable Path faultsFile,
+      int minClockErrorMillis,
+      Consumer<String> output)
+      throws IOException {
+    Map<Long, List<Source>> sourcesBySeed = new HashMap<>();
+    for (Source source : fetchSources(locations)) {
+      sourcesBySeed
+          .computeIfAbsent(
+              HistoryFiles.readHeader(source.directory()).run().seed(), seed -> new ArrayList<>())
+          .add(source);
+    }
+    return new FederationMeter(workloads)
+        .writeResults(
+            cluster -> {
+              Scenario scenario = workloads.getScenario(cluster);
+              List<Source> sources = sourcesBySeed.get(scenario.getSeed());
+              if (sources == null) {
+                throw new LabException(
+                    "no history has seed "
+                        + scenario.getSeed()
+                        + ", which is that of cluster index "
+                        + cluster);
+              }
+              return analyzeSources(
+                  sources, scenario.faults().isEmpty() ? null : faultsFile, minClockErrorMillis);
+            },
+            outputDirectory,
+            output);
+  }
+
+  private List<Source> fetchSources(List<String> locations) throws IOException {
     Files.createDirectories(outputDirectory);
     List<Source> sources = new ArrayList<>();
     for (String location : locations) {
@@ -80,6 +130,11 @@ public final class HistoryMerger {
         .parallel()
         .filter(index -> isUrl(locations.get(index)))
         .forEach(index -> downloadHistory(locations.get(index), sources.get(index).directory()));
+    return sources;
+  }
+
+  private static Analysis analyzeSources(
+      List<Source> sources, @Nullable Path faultsFile, int minClockErrorMillis) throws IOException {
     long spreadMillis =
         sources.size() == 1
             ? 0
@@ -90,13 +145,9 @@ public final class HistoryMerger {
         faultsFile == null
             ? List.of()
             : readFaults(faultsFile, HistoryFiles.readHeader(directories.get(0)).run());
-    RunResult result =
-        new RunResult(
-            Analysis.analyzeHistory(
-                History.loadHistory(directories, faults),
-                Math.toIntExact(Math.max(minClockErrorMillis, spreadMillis))));
-    result.writeFiles(outputDirectory);
-    return result;
+    return Analysis.analyzeHistory(
+        History.loadHistory(directories, faults),
+        Math.toIntExact(Math.max(minClockErrorMillis, spreadMillis)));
   }
 
   private static boolean isUrl(String location) {

@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.trackpicture.lab.agent.Agent;
 import org.trackpicture.lab.agent.AgentSettings;
 import org.trackpicture.lab.agent.PostSampler;
-import org.trackpicture.lab.agent.Recorder;
 import org.trackpicture.lab.agent.Workload;
 import org.trackpicture.lab.analysis.Analysis;
 import org.trackpicture.lab.cluster.Lab;
@@ -60,7 +59,7 @@ public final class ScenarioRunner {
       Files.deleteIfExists(outputDirectory.resolve("result.json"));
       Files.deleteIfExists(outputDirectory.resolve("report.html"));
       FaultDriver.limitProcessors(lab, scenario, scenario.lab().getPostNames());
-      recordHistory(lab, historyDirectory, 0, recorder -> {});
+      recordHistory(lab, historyDirectory, 0);
     } finally {
       lab.stopLab();
       Lab.removeHook(stopHook);
@@ -74,8 +73,7 @@ public final class ScenarioRunner {
   }
 
   /** {@code startMillis} is as in {@link AgentSettings}. */
-  void recordHistory(
-      Lab lab, Path historyDirectory, long startMillis, Consumer<Recorder> onRecorder)
+  void recordHistory(Lab lab, Path historyDirectory, long startMillis)
       throws IOException, InterruptedException {
     List<String> postNames = scenario.lab().getPostNames();
     Set<Integer> allPosts =
@@ -100,7 +98,6 @@ public final class ScenarioRunner {
                 samplers,
                 startMillis,
                 historyDirectory))) {
-      onRecorder.accept(agent.getRecorder());
       progress.accept(
           "Running "
               + scenario.name()

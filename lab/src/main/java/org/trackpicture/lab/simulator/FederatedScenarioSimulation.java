@@ -33,17 +33,15 @@ public final class FederatedScenarioSimulation {
       Path outputDirectory,
       Consumer<String> progress)
       throws IOException {
-    FederationMeter meter = new FederationMeter(workloads);
-    recordHistories(workloads, coresPerPost, outputDirectory, meter, progress);
+    recordHistories(workloads, coresPerPost, outputDirectory, progress);
     progress.accept("Checking the histories");
-    return meter.writeResults(outputDirectory, progress);
+    return new FederationMeter(workloads).writeResults(outputDirectory, progress);
   }
 
   private static void recordHistories(
       FederatedWorkloads workloads,
       double coresPerPost,
       Path outputDirectory,
-      FederationMeter meter,
       Consumer<String> progress)
       throws IOException {
     int clusterCount = workloads.clusters().size();
@@ -82,7 +80,7 @@ public final class FederatedScenarioSimulation {
               workloads.clusters().get(cluster),
               outputDirectory.resolve(name).resolve("history"),
               line -> progress.accept(name + ": " + line));
-      meter.observeCluster(cluster, simulation.recorder);
+      simulation.recorder.setHasBorders(true);
       simulation.scheduleRun(workloads.clusters().get(cluster), coresPerPost);
       simulations.add(simulation);
     }

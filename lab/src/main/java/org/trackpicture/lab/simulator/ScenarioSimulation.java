@@ -168,8 +168,7 @@ public final class ScenarioSimulation {
 
   void endHistory() {
     consoles.flushLogs();
-    recorder.flushRecords(getMillis());
-    recorder.writer.addEndMarker(getMillis());
+    recorder.endHistory(getMillis());
   }
 
   private int getMillis() {
@@ -223,7 +222,8 @@ public final class ScenarioSimulation {
               0,
               0,
               machine.downlink.getTransmittedBytes(),
-              machine.uplink.getTransmittedBytes()));
+              machine.uplink.getTransmittedBytes(),
+              null));
     }
     recorder.flushRecords(getMillis());
     cluster.scheduler.scheduleAfterMillis(STATUS_INTERVAL_MILLIS, this::pollPosts);

@@ -66,6 +66,10 @@ class LabRunTest {
     }
     assertThat(figures.path("empty_disk_converge_max_ms").isNull()).isTrue();
     assertThat(directory.resolve("report.html")).content().contains("<svg", "isolate kestrel");
+    assertThat(directory.resolve("time.md"))
+        .content()
+        .containsPattern("Submit to shown, fast posts \\| \\d+ / \\d+( \\| \\d+){4}")
+        .containsPattern("Protocol thread computes, % \\| \\d");
     assertThat(ProcessHandle.current().children()).isEmpty();
   }
 
