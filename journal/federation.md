@@ -56,6 +56,18 @@ one relay's retraction must not end what another still supports.
 - The federate first waited for two missed local reports. Each handover then hid two or three of its reports, for up to 11.3 s, which
   put the p99 over its target. It now waits for one.
 
+An independent test on real processes then found five wrong answers. Each has a test in `FederationTest`.
+
+- The importer judged plausibility again. A federate sends a confirmed relocation or a dragged marker only once, so the track stayed behind and
+  refused later amendments for good. The federate's owner has judged, so its position is now implausible only against another id of a merged track.
+- A reused id kept the importer's amendment. The importer now declares a new track. The first attempt took any drop without an operator as the
+  sign, which is also a sensor's drop; two of eight random seeds failed. It now needs the owner's clearing of the amendments too.
+- Two exported ids that convert to one shared the base of their differences, which invented positions. The second now gets a hashed id.
+- For an import that is an alias, the audit read the tombstone and not the primary, so a value that was retracted during an outage stayed.
+- A merge at the exporter removed the importer's amendment of the alias in both clusters. The primary now inherits it, and exports it to that federate alone.
+  Merging at the importer too was rejected by reasoning, because separations would then have to cross outages. Copying it as a local amendment
+  would have outranked the federate's later decisions.
+
 ## Measurements
 
 `two-brigades` as real processes on 32 cores, seed 301, shortened to 22 s of warm-up and 48 s of load, with the gateway's kill at 28 s and no separation.

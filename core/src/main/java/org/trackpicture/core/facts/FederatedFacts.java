@@ -28,6 +28,18 @@ public final class FederatedFacts {
             .anyMatch(drop -> getLastActiveMillis(facts, scope) <= drop.droppedAtMillis());
   }
 
+  /**
+   * Returns whether {@code scope} holds a federate's amendments of an import that was then merged
+   * here. That federate retracts them with the alias, so the primary keeps them for both clusters.
+   */
+  static boolean isInherited(TrackFacts facts, Scope scope) {
+    long mergedAtMillis = MergedFacts.getMergedAtMillis(facts, scope.trackId());
+    return mergedAtMillis != 0
+        && facts.sources().stream()
+            .noneMatch(source -> source.scope().equals(scope) && source.lastReportAtMillis() != 0)
+        && (!isRetracted(facts, scope) || facts.getDroppedAtMillis(scope) >= mergedAtMillis);
+  }
+
   /** Returns the time of the latest report or claim of {@code scope}, or 0. */
   public static long getLastActiveMillis(TrackFacts facts, Scope scope) {
     return facts.sources().stream()
@@ -37,15 +49,16 @@ public final class FederatedFacts {
   }
 
   /**
-   * Returns the facts that this cluster has stated for the id and its aliases, without a position.
+   * Returns the facts that this cluster has stated for the id and its aliases, without a position,
+   * and the amendments that it has inherited from {@code federateName}.
    */
-  public static TrackFacts selectOwnFacts(TrackFacts facts) {
+  public static TrackFacts selectOwnFacts(TrackFacts facts, String federateName) {
     Predicate<Scope> isOwn =
         scope -> !scope.isFederated() && MergedFacts.isMerged(facts, scope.trackId());
     return new TrackFacts(
         null,
         facts.sources().stream().filter(source -> isOwn.test(source.scope())).toList(),
-        facts.amendments().stream().filter(amended -> isOwn.test(amended.scope())).toList(),
+        facts.amendments().stream().filter(amended -> isOwn.test(amended.scope()) || (amended.scope().cluster().equals(federateName) && isInherited(facts, amended.scope()))).toList(),
         facts.drops().stream().filter(drop -> isOwn.test(drop.scope())).toList(),
         facts.events().stream().filter(event -> isOwn.test(event.key().scope())).toList(),
         facts.merges());

@@ -25,7 +25,7 @@ public record Position(
     return equals(other) || TOTAL_ORDER.compare(this, other) >= 0 ? this : other;
   }
 
-  Position withObservation(Observation newObservation, Quality newQuality) {
+  public Position withObservation(Observation newObservation, Quality newQuality) {
     return new Position(newObservation, newQuality, source, enteredAtMillis, hasFix);
   }
 

@@ -132,7 +132,9 @@ final class PositionRules {
     if (held.dropped()) {
       return new Verdict(Outcome.MOVES, position);
     }
-    if (!isReachable && !isReachableInNextDomain(held, report, getNextDomain.get())) {
+    if (!isReachable
+        && !isJudgedByFederate(attributes, report)
+        && !isReachableInNextDomain(held, report, getNextDomain.get())) {
       if (!confirmRelocation(held, report)) {
         return Verdict.IMPLAUSIBLE;
       }
@@ -161,6 +163,12 @@ final class PositionRules {
                 : quality));
   }
 
+  /** A federate sends a confirmed jump only once. Between merged ids, a jump ends a false merge. */
+  private static boolean isJudgedByFederate(Attributes held, Request.Report report) {
+    return Scope.isFederateSource(report.source())
+        && (report.source().equals(held.source()) || held.getMergedIds().isEmpty());
+  }
+
   private boolean followsWithdrawal(TrackState held, Request.Report report) {
     return held.attributes().isWithdrawn()
         && precision.toMillis(report.observation().time())
@@ -177,7 +185,7 @@ final class PositionRules {
       return isReachable
           && Kinematics.isBehindCourse(precision, held.observation(), report.observation());
     }
-    return (isImport && isReachable && reportingSources.hasLiveLocalSource(report))
+    return (isImport && reportingSources.hasLiveLocalSource(report))
         || Kinematics.isCoarseCopy(precision, held, report)
         || !isReportingSource(held, report, isReachable);
   }

@@ -84,7 +84,8 @@ public record TrackView(
             local
                 .removeOwnersClearing()
                 .mergeAmendments(amendments.decisions().removeOwnersClearing());
-      } else if (!FederatedFacts.isRetracted(facts, amendments.scope())) {
+      } else if (!FederatedFacts.isRetracted(facts, amendments.scope())
+ || FederatedFacts.isInherited(facts, amendments.scope())) {
         federated = federated.mergeAmendments(amendments.decisions());
       }
     }

@@ -162,7 +162,7 @@ final class Exporter {
       return sent.track().statement();
     }
     TrackFacts facts = TrackFacts.deriveFacts(state, cluster.settings());
-    TrackFacts ownFacts = FederatedFacts.selectOwnFacts(facts);
+    TrackFacts ownFacts = FederatedFacts.selectOwnFacts(facts, federate.name());
     if (ownFacts.withMerges(List.of()).equals(TrackFacts.NONE) || !hasPermittedMarkings(facts)) {
       return Statement.RETRACTION;
     }
@@ -178,7 +178,7 @@ final class Exporter {
     }
     Statement statement =
         Statement.fromFacts(
-            FederatedFacts.selectOwnFacts(MergedFacts.flattenEvents(facts)), ownView);
+            FederatedFacts.selectOwnFacts(MergedFacts.flattenEvents(facts), federate.name()), ownView);
     return state.dropped() ? statement.toUnsupported() : statement;
   }
 

@@ -51,7 +51,7 @@ final class ImportRules {
    */
   static String convertId(String id, Federate federate, List<Federate> allFederates) {
     String localPrefix = federate.localName() + ":";
-    String hashed = federate.name() + ":" + Long.toHexString(Hashes.hashText(id));
+    String hashed = hashId(id, federate);
     if (!isValid(id)) {
       return hashed;
     }
@@ -68,6 +68,10 @@ final class ImportRules {
                         !third.name().equals(federate.name()) && id.startsWith(third.name() + ":"));
     String prefixed = federate.name() + ":" + id;
     return isGlobal ? id : isValid(prefixed) ? prefixed : hashed;
+  }
+
+  static String hashId(String id, Federate federate) {
+    return federate.name() + ":" + Long.toHexString(Hashes.hashText(id));
   }
 
   /**

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.facts.FederatedFacts;
+import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.SourceFacts;
@@ -117,10 +118,7 @@ final class Importer {
       ExportedTrack previous = entry == null ? null : entry.received;
       ExportedTrack track = ExportedTrack.readFrom(previous, reader);
       if (entry == null) {
-        entry =
-            entriesById.computeIfAbsent(
-                ImportRules.convertId(track.id(), federate, cluster.roster().get().federates()),
-                Entry::new);
+        entry = selectEntry(track.id());
       }
       if (track.statement().isSupported()) {
         entriesByNumber.put(number, entry);
@@ -137,6 +135,17 @@ final class Importer {
     isComplete |= frame.isComplete();
     withheldCount = frame.withheldCount();
     streamAsOfMillis = sentAtMillis - Math.max(0, Math.min(frame.lagMillis(), Integer.MAX_VALUE));
+  }
+
+  /** Two tracks of the federate stay two, even if their ids convert to one. */
+  private Entry selectEntry(String exportedId) {
+    Entry entry =
+        entriesById.computeIfAbsent(
+            ImportRules.convertId(exportedId, federate, cluster.roster().get().federates()),
+            Entry::new);
+    return entry.received != null && entry.received.statement().isSupported()
+        ? entriesById.computeIfAbsent(ImportRules.hashId(exportedId, federate), Entry::new)
+        : entry;
   }
 
   /** An invalid track counts as retracted, and does not end the stream. */
@@ -189,16 +198,18 @@ final class Importer {
   }
 
   private void auditTrack(TrackState state, long nowMillis) {
-    TrackFacts held = state.attributes().facts().facts();
     Entry entry = entriesById.get(state.id());
     if (entry != null
         && entry.statement.isSupported()
-        && nowMillis - entry.submittedAtMillis > SETTLING_MILLIS
-        && (!state.dropped() || FederatedFacts.isRetracted(held, Scope.ofSource(source)))
-        && !entry.statement.isHeldIn(held, source)) {
-      entry.needsFacts = true;
-      queueEntry(entry, nowMillis);
+        && nowMillis - entry.submittedAtMillis > SETTLING_MILLIS) {
+      TrackFacts stated = findFacts(state);
+      if ((!findPrimary(state).dropped() || FederatedFacts.isRetracted(stated, Scope.ofSource(source)))
+          && !entry.statement.isHeldIn(stated, source)) {
+        entry.needsFacts = true;
+        queueEntry(entry, nowMillis);
+      }
     }
+    TrackFacts held = state.attributes().facts().facts();
     for (SourceFacts claims : held.sources()) {
       if (!state.dropped()
           && claims.scope().cluster().equals(federate.name())
@@ -209,6 +220,21 @@ final class Importer {
         }
       }
     }
+  }
+
+  /** Returns the track that takes the requests for {@code state}. */
+  private TrackState findPrimary(TrackState state) {
+    String primaryId = state.attributes().findPrimaryId();
+    TrackState primary = primaryId == null ? null : cluster.picture().findTrack(primaryId);
+    return primary == null ? state : findPrimary(primary);
+  }
+
+  /** The facts of an alias are at its primary. */
+  private TrackFacts findFacts(TrackState state) {
+    TrackState primary = findPrimary(state);
+    return primary.id().equals(state.id())
+        ? TrackFacts.deriveFacts(state, cluster.settings())
+        : MergedFacts.extractAliasFacts(primary, state.id(), cluster.settings());
   }
 
   /** Submits the waiting tracks for which the quota has room. */
@@ -265,7 +291,6 @@ final class Importer {
   private @Nullable Request createRequest(Entry entry, long nowMillis) {
     Statement statement = entry.statement;
     TrackState state = cluster.picture().findTrack(entry.id);
-    TrackFacts held = state == null ? TrackFacts.NONE : state.attributes().facts().facts();
     long clusterMillis = cluster.clusterTime().getAsLong();
     Position position = entry.position;
     if (position != null
@@ -279,14 +304,19 @@ final class Importer {
         && (position == null ? state == null || state.isExpired() : !admitTrack(entry, state))) {
       return null;
     }
-    SourceFacts heldClaims = held.findSource(source);
+    if (position != null
+        && state != null
+        && !state.isExpired()
+        && statement.endsObjectAt(cluster.settings().precision().toMillis(state.observation().time()))) {
+      position = position.withObservation(position.observation(), position.quality().withNewTrack());
+    }
     boolean isFirst = entry.submittedAtMillis == 0;
     boolean needsFacts =
         entry.needsFacts
             || !statement.isSupported()
             || (isFirst
                 && (!statement.decisions().equals(TrackFacts.NONE)
-                    || (heldClaims != null && !statement.isHeldIn(held, source))));
+                    || (state != null && findFacts(state).findSource(source) != null && !statement.isHeldIn(findFacts(state), source))));
     entry.submittedAtMillis = isFirst ? nowMillis : entry.submittedAtMillis;
     entry.fieldMask |= statement.values().getFieldMask();
     if (position != null) {
@@ -302,14 +332,14 @@ final class Importer {
             entry.id, position.observation(), source, statement.values(), position.quality());
       }
     }
+    TrackFacts held = state == null ? TrackFacts.NONE : findFacts(state);
+    SourceFacts heldClaims = held.findSource(source);
     if (heldClaims != null) {
       heldClaims.claims().forEach(claim -> entry.fieldMask |= claim.field().getBit());
-      TrackFacts derived =
-          TrackFacts.deriveFacts(Objects.requireNonNull(state), cluster.settings());
       entry.statedAtMillis =
           Math.max(
               entry.statedAtMillis,
-              FederatedFacts.getLastActiveMillis(derived, heldClaims.scope()));
+              FederatedFacts.getLastActiveMillis(held, heldClaims.scope()));
     }
     // A sensor's clock can lead, and the owner would refuse a later time than it permits for that.
     entry.statedAtMillis =

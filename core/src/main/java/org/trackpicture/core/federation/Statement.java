@@ -3,6 +3,7 @@ package org.trackpicture.core.federation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.Amendments;
 import org.trackpicture.core.facts.Claim;
@@ -64,6 +65,18 @@ record Statement(
 
   Statement toUnsupported() {
     return new Statement(false, false, false, Description.NONE, decisions);
+  }
+
+  /**
+   * Returns whether the id has had another object since {@code timeMillis}. Only then does an owner
+   * both drop a track and clear its amendments.
+   */
+  boolean endsObjectAt(long timeMillis) {
+    return decisions.drops().stream().anyMatch(drop -> drop.droppedAtMillis() >= timeMillis)
+        && decisions.amendments().stream()
+            .map(Amendments::decisions)
+            .flatMap(amended -> Stream.of(amended.affiliationOrigin(), amended.labelOrigin()))
+            .anyMatch(origin -> origin.operator().isEmpty() && origin.decidedAtMillis() > timeMillis);
   }
 
   boolean hasAlert() {

@@ -75,6 +75,7 @@ public final class AliasRouter {
     return !index.hasAliases()
             || request instanceof Request.Merge
             || (request instanceof Request.Report report && report.quality().startsTrack())
+ || (request instanceof Request.Facts submitted && submitted.facts().position() != null && submitted.facts().position().quality().startsTrack())
         ? request.trackId()
         : index.resolveId(request.trackId());
   }

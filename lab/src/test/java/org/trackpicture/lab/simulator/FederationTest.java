@@ -29,6 +29,7 @@ import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
@@ -105,11 +106,7 @@ class FederationTest {
   @Test
   void mergedTrackCrossesWithTheAlertOfItsAliasUntilTheirSeparation() {
     connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
-    // The other invariants expect that each id has only the effects of its own requests.
-    Stream.of(alpha, bravo)
-        .forEach(
-            cluster ->
-                cluster.invariants.removeIf(invariant -> !(invariant instanceof MonotonicPicture)));
+    keepOnlyOrderInvariant();
     submitReport(alpha, "p", FRIEND);
     submitReport(alpha, "q", new Description(null, null, null, "b-a-o-tbl"));
     scheduler.runForMillis(2_000);
@@ -190,6 +187,117 @@ class FederationTest {
     assertThat(getShownIds(bravo)).containsExactly("a-twin");
     submitRequest(alpha, workload.createReport(alpha, "unit", false, FRIEND));
     waitUntil(() -> !getAttributes(bravo, "a-twin").isAlert());
+  }
+
+  @Test
+  void confirmedRelocationAndLaterAmendmentCross() {
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    keepOnlyOrderInvariant();
+    submitPosition("unit", 0, Quality.NONE);
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    for (int count = 0; count < 3; count++) submitPosition("unit", 2, Quality.NONE);
+    amendAffiliation(alpha, "unit", Affiliation.HOSTILE);
+
+    waitUntil(() -> getAttributes(bravo, "alpha:unit").getShownAffiliation() == Affiliation.HOSTILE);
+    assertThat(getLatitude(bravo, "alpha:unit")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reusedIdInheritsNeitherAmendmentNorMergeAtTheFederate(boolean isAlias) {
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    keepOnlyOrderInvariant();
+    submitPosition("unit", 0, Quality.NONE);
+    submitReport(bravo, "a-twin", FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    amendAffiliation(bravo, "alpha:unit", Affiliation.HOSTILE);
+    if (isAlias) submitRequest(bravo, new Request.Merge("alpha:unit", 0, createOrigin(), 0, "a-twin"));
+    scheduler.runForMillis(5_000);
+    submitPosition("unit", 2, Quality.NONE.withNewTrack());
+    scheduler.runForMillis(15_000);
+
+    assertThat(getShownIds(bravo)).containsExactlyInAnyOrder("a-twin", "alpha:unit");
+    assertThat(getLatitude(bravo, "alpha:unit")).isEqualTo(2);
+    assertThat(getAttributes(bravo, "alpha:unit").getShownAffiliation()).isEqualTo(Affiliation.FRIEND);
+    assertThat(getAttributes(alpha, "unit").getShownAffiliation()).isEqualTo(Affiliation.FRIEND);
+  }
+
+  @Test
+  void twoIdsThatConvertToOneKeepTheirOwnPositions() {
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    keepOnlyOrderInvariant();
+    for (double latitude : new double[] {0, 0.001, 0.002}) {
+      submitPosition("icao:1", latitude, Quality.NONE);
+      submitPosition("bravo:icao:1", 1 + latitude, Quality.NONE);
+    }
+    scheduler.runForMillis(5_000);
+
+    assertThat(getShownIds(bravo))
+        .extracting(id -> Math.round(1000 * getLatitude(bravo, id)))
+        .containsExactlyInAnyOrder(2L, 1002L);
+  }
+
+  @Test
+  void aliasAtTheImporterLosesAValueThatWasRetractedDuringAnOutage() {
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    keepOnlyOrderInvariant();
+    submitReport(alpha, "unit", FRIEND);
+    submitReport(bravo, "a-twin", FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    submitRequest(bravo, new Request.Merge("alpha:unit", 0, createOrigin(), 0, "a-twin"));
+    waitUntil(() -> !isShown(bravo, "alpha:unit"));
+    submitReport(alpha, "unit", FRIEND.withValue(Field.SQUAWK, "1200"));
+    waitUntil(() -> getAttributes(bravo, "a-twin").values().getValue(Field.SQUAWK) != null);
+    federation.separatedClusters.add(alpha);
+    submitReport(alpha, "unit", FRIEND.withValue(Field.SQUAWK, ""));
+    bravo.getMachine(getStatus(bravo).gatewayId()).crashProcess();
+    scheduler.runForMillis(20_000);
+    federation.separatedClusters.clear();
+
+    waitUntil(() -> getAttributes(bravo, "a-twin").values().getValue(Field.SQUAWK) == null);
+  }
+
+  @Test
+  void importersAmendmentFollowsAMergeAndASeparationAtTheExporter() {
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    keepOnlyOrderInvariant();
+    submitReport(alpha, "p", FRIEND);
+    submitReport(alpha, "q", FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:q"));
+    amendAffiliation(bravo, "alpha:q", Affiliation.HOSTILE);
+    scheduler.runForMillis(5_000);
+    submitRequest(alpha, new Request.Merge("q", 0, createOrigin(), 0, "p"));
+    scheduler.runForMillis(20_000);
+    assertThat(getShownIds(bravo)).containsExactly("alpha:p");
+    assertAffiliationInBothClusters("p", Affiliation.HOSTILE);
+
+    submitRequest(alpha, new Request.Merge("q", 0, createOrigin(), 0, ""));
+    scheduler.runForMillis(20_000);
+    assertAffiliationInBothClusters("p", Affiliation.FRIEND);
+    assertAffiliationInBothClusters("q", Affiliation.HOSTILE);
+  }
+
+  private void assertAffiliationInBothClusters(String trackId, Affiliation expected) {
+    assertThat(getAttributes(alpha, trackId).getShownAffiliation()).isEqualTo(expected);
+    assertThat(getAttributes(bravo, "alpha:" + trackId).getShownAffiliation()).isEqualTo(expected);
+  }
+
+  /** The other invariants expect that each id has only the effects of its own requests. */
+  private void keepOnlyOrderInvariant() {
+    federation.clusters.forEach(
+        cluster -> cluster.invariants.removeIf(invariant -> !(invariant instanceof MonotonicPicture)));
+  }
+
+  private void submitPosition(String trackId, double latitude, Quality quality) {
+    Observation observation =
+        alpha.settings.precision()
+            .roundObservation(scheduler.getTrueWallMillis(), latitude, 1, Double.NaN, Double.NaN, Double.NaN);
+    submitRequest(alpha, new Request.Report(trackId, observation, "sensor", FRIEND, quality));
+    scheduler.runForMillis(1_500);
+  }
+
+  private static double getLatitude(SimulatedCluster cluster, String trackId) {
+    return cluster.settings.precision().toDegrees(getPicture(cluster).get(trackId).observation().latitude());
   }
 
   @Test
