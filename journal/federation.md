@@ -56,7 +56,7 @@ one relay's retraction must not end what another still supports.
 - The federate first waited for two missed local reports. Each handover then hid two or three of its reports, for up to 11.3 s, which
   put the p99 over its target. It now waits for one.
 
-An independent test on real processes then found five wrong answers. Each has a test in `FederationTest`.
+An independent test on real processes then found seven wrong answers, which `FederationTest` now covers.
 
 - The importer judged plausibility again. A federate sends a confirmed relocation or a dragged marker only once, so the track stayed behind and
   refused later amendments for good. The federate's owner has judged, so its position is now implausible only against another id of a merged track.
@@ -67,6 +67,8 @@ An independent test on real processes then found five wrong answers. Each has a 
 - A merge at the exporter removed the importer's amendment of the alias in both clusters. The primary now inherits it, and exports it to that federate alone.
   Merging at the importer too was rejected by reasoning, because separations would then have to cross outages. Copying it as a local amendment
   would have outranked the federate's later decisions.
+- A filter on an id prefix lost an aircraft, with its emergency, once an automatic merge had given it another primary. Any merged id now passes.
+- Ids were converted once per stream, so a third cluster that was added later missed amendments of its tracks. A new federate now restarts all streams.
 
 ## Measurements
 

@@ -43,6 +43,10 @@ the primary's own position had been stored anew. That position now stays among t
 - The sensors of `MergeWorkload` first ran during `SuccessiveWrongClocks`, which has no load otherwise. Seed 234 then showed the
   [remaining limit](bug-suspend-hides-age.md) of a machine whose uptime stops: 0.75 s after a suspension of 17 s it stated a lag of 338 ms, because no
   peer had yet corrected its time. That has nothing to do with merges, and remains a limit. The workload now runs only with the ordinary load.
+- An operator's decision first went to the primary that the post's picture named. Just after a separation, that amended or dropped the wrong track
+  in 5 of 12 tries on real processes. A decision now goes to the owner of the id that it names, which costs an alias one more round trip.
+- A cut-off post keeps an alias's unsaved facts in its primary's contact. After a separation elsewhere, no saved version of the primary covered them, so a cancelled
+  emergency stayed there. They now return to the alias's contact.
 
 ## A track number that gains its address
 

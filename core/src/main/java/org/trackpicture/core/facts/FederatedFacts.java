@@ -58,7 +58,13 @@ public final class FederatedFacts {
     return new TrackFacts(
         null,
         facts.sources().stream().filter(source -> isOwn.test(source.scope())).toList(),
-        facts.amendments().stream().filter(amended -> isOwn.test(amended.scope()) || (amended.scope().cluster().equals(federateName) && isInherited(facts, amended.scope()))).toList(),
+        facts.amendments().stream()
+            .filter(
+                amended ->
+                    isOwn.test(amended.scope())
+                        || (amended.scope().cluster().equals(federateName)
+                            && isInherited(facts, amended.scope())))
+            .toList(),
         facts.drops().stream().filter(drop -> isOwn.test(drop.scope())).toList(),
         facts.events().stream().filter(event -> isOwn.test(event.key().scope())).toList(),
         facts.merges());

@@ -208,16 +208,8 @@ public final class MergedFacts {
     }
     Predicate<String> isOfAlias = id -> leadsTo(facts, id, aliasId, MergedFacts::holdsFacts);
     // A removal of the merged track has applied to the alias too.
-    TrackFacts selected =
-        selectFacts(
-            facts.withEvents(new AlertOrder(facts).expireEndedAlerts()),
-            isOfAlias,
-            held -> isOfAlias.test(held.primaryId()));
-    Position position = facts.position();
     return moveFacts(
-            position != null && isOfAlias.test(Scope.getAliasId(position.source()))
-                ? selected
-                : selected.withPosition(null),
+            selectFacts(facts.withEvents(new AlertOrder(facts).expireEndedAlerts()), isOfAlias),
             primary.id(),
             aliasId)
         .joinFacts(
@@ -244,6 +236,18 @@ public final class MergedFacts {
             null,
             shown.label() == null ? selectRecent.apply(shown.labelOrigin()) : Origin.NONE,
             Origin.NONE));
+  }
+
+  /**
+   * Returns what was stated for the ids that {@code idFilter} accepts, with their aliases' merges.
+   */
+  public static TrackFacts selectFacts(TrackFacts facts, Predicate<String> idFilter) {
+    Position position = facts.position();
+    return selectFacts(facts, idFilter, merge -> idFilter.test(merge.primaryId()))
+        .withPosition(
+            position != null && idFilter.test(Scope.getAliasId(position.source()))
+                ? position
+                : null);
   }
 
   private static TrackFacts selectFacts(

@@ -85,7 +85,7 @@ public record TrackView(
                 .removeOwnersClearing()
                 .mergeAmendments(amendments.decisions().removeOwnersClearing());
       } else if (!FederatedFacts.isRetracted(facts, amendments.scope())
- || FederatedFacts.isInherited(facts, amendments.scope())) {
+          || FederatedFacts.isInherited(facts, amendments.scope())) {
         federated = federated.mergeAmendments(amendments.decisions());
       }
     }

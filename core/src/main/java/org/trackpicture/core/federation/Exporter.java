@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.facts.FederatedFacts;
@@ -173,12 +174,15 @@ final class Exporter {
             ? attributes
             : new Attributes(
                 ownView, attributes.quality(), "", attributes.facts(), attributes.lineage(), false);
-    if (!filter.matchesValues(state.withAttributes(filtered))) {
+    if (Stream.concat(Stream.of(state.id()), attributes.getMergedIds().stream())
+        .map(id -> new TrackState(id, 0, 0, 0, state.observation(), filtered, false))
+        .noneMatch(filter::matchesValues)) {
       return Statement.RETRACTION;
     }
     Statement statement =
         Statement.fromFacts(
-            FederatedFacts.selectOwnFacts(MergedFacts.flattenEvents(facts), federate.name()), ownView);
+            FederatedFacts.selectOwnFacts(MergedFacts.flattenEvents(facts), federate.name()),
+            ownView);
     return state.dropped() ? statement.toUnsupported() : statement;
   }
 

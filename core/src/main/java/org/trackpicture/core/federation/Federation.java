@@ -118,8 +118,12 @@ public final class Federation {
     }
   }
 
-  /** A changed federate gets new links, so nothing that an earlier filter selected is sent. */
+  /**
+   * A changed federate gets new links, so nothing that an earlier filter selected is sent. So does
+   * each one after a federate is added, whose name changes the conversion of ids.
+   */
   private void applyFederates(List<Federate> newFederates, long nowMillis) {
+    boolean hasOtherNames = newFederates.size() != federates.size();
     federates = newFederates;
     String postName = cluster.roster().get().getPost(cluster.postId()).name();
     statesByName.keySet().retainAll(federates.stream().map(Federate::name).toList());
@@ -127,7 +131,7 @@ public final class Federation {
     for (Federate federate : federates) {
       State state = statesByName.computeIfAbsent(federate.name(), unused -> new State());
       state.asOfMillis = state.status == null ? nowMillis : state.asOfMillis;
-      if (state.gateway == null || !state.gateway.federate.equals(federate)) {
+      if (hasOtherNames || state.gateway == null || !state.gateway.federate.equals(federate)) {
         state.gateway =
             federate.localGatewayNames().contains(postName)
                 ? new Gateway(cluster, federate, detailFilter)

@@ -6,7 +6,6 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -203,7 +202,8 @@ final class Importer {
         && entry.statement.isSupported()
         && nowMillis - entry.submittedAtMillis > SETTLING_MILLIS) {
       TrackFacts stated = findFacts(state);
-      if ((!findPrimary(state).dropped() || FederatedFacts.isRetracted(stated, Scope.ofSource(source)))
+      if ((!findPrimary(state).dropped()
+              || FederatedFacts.isRetracted(stated, Scope.ofSource(source)))
           && !entry.statement.isHeldIn(stated, source)) {
         entry.needsFacts = true;
         queueEntry(entry, nowMillis);
@@ -307,8 +307,10 @@ final class Importer {
     if (position != null
         && state != null
         && !state.isExpired()
-        && statement.endsObjectAt(cluster.settings().precision().toMillis(state.observation().time()))) {
-      position = position.withObservation(position.observation(), position.quality().withNewTrack());
+        && statement.endsObjectAt(
+            cluster.settings().precision().toMillis(state.observation().time()))) {
+      position =
+          position.withObservation(position.observation(), position.quality().withNewTrack());
     }
     boolean isFirst = entry.submittedAtMillis == 0;
     boolean needsFacts =
@@ -316,7 +318,9 @@ final class Importer {
             || !statement.isSupported()
             || (isFirst
                 && (!statement.decisions().equals(TrackFacts.NONE)
-                    || (state != null && findFacts(state).findSource(source) != null && !statement.isHeldIn(findFacts(state), source))));
+                    || (state != null
+                        && findFacts(state).findSource(source) != null
+                        && !statement.isHeldIn(findFacts(state), source))));
     entry.submittedAtMillis = isFirst ? nowMillis : entry.submittedAtMillis;
     entry.fieldMask |= statement.values().getFieldMask();
     if (position != null) {
@@ -338,8 +342,7 @@ final class Importer {
       heldClaims.claims().forEach(claim -> entry.fieldMask |= claim.field().getBit());
       entry.statedAtMillis =
           Math.max(
-              entry.statedAtMillis,
-              FederatedFacts.getLastActiveMillis(held, heldClaims.scope()));
+              entry.statedAtMillis, FederatedFacts.getLastActiveMillis(held, heldClaims.scope()));
     }
     // A sensor's clock can lead, and the owner would refuse a later time than it permits for that.
     entry.statedAtMillis =

@@ -76,7 +76,8 @@ record Statement(
         && decisions.amendments().stream()
             .map(Amendments::decisions)
             .flatMap(amended -> Stream.of(amended.affiliationOrigin(), amended.labelOrigin()))
-            .anyMatch(origin -> origin.operator().isEmpty() && origin.decidedAtMillis() > timeMillis);
+            .anyMatch(
+                origin -> origin.operator().isEmpty() && origin.decidedAtMillis() > timeMillis);
   }
 
   boolean hasAlert() {

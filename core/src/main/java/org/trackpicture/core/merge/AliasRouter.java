@@ -70,12 +70,19 @@ public final class AliasRouter {
         : null;
   }
 
-  /** The owner of an alias decides its merges, and whether its id was reused. */
+  /**
+   * Only the owner of an alias knows whether its id was reused, or has just been separated. A
+   * primary redirects a source's request for such an id, but cannot tell for which id a decision
+   * was made.
+   */
   private String findTargetId(Request request) {
     return !index.hasAliases()
-            || request instanceof Request.Merge
+            || request instanceof Request.Decision
+            || (request instanceof Request.Withdrawal withdrawal && withdrawal.source().isEmpty())
             || (request instanceof Request.Report report && report.quality().startsTrack())
- || (request instanceof Request.Facts submitted && submitted.facts().position() != null && submitted.facts().position().quality().startsTrack())
+            || (request instanceof Request.Facts submitted
+                && submitted.facts().position() != null
+                && submitted.facts().position().quality().startsTrack())
         ? request.trackId()
         : index.resolveId(request.trackId());
   }

@@ -94,7 +94,8 @@ class FederateSourceTest extends SequencedTrack {
     submitRequest(createReport(2, Affiliation.HOSTILE, null));
     submitRequest(createReport(3, Affiliation.UNKNOWN, null));
     assertThat(getAttributes().affiliation()).isEqualTo(Affiliation.HOSTILE);
-    TrackFacts own = FederatedFacts.selectOwnFacts(TrackFacts.deriveFacts(getState(), SETTINGS), "north");
+    TrackFacts own =
+        FederatedFacts.selectOwnFacts(TrackFacts.deriveFacts(getState(), SETTINGS), "north");
     assertThat(TrackView.computeView(own, SETTINGS).values().affiliation()).isNull();
   }
 

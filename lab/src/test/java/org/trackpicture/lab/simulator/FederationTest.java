@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -198,7 +197,8 @@ class FederationTest {
     for (int count = 0; count < 3; count++) submitPosition("unit", 2, Quality.NONE);
     amendAffiliation(alpha, "unit", Affiliation.HOSTILE);
 
-    waitUntil(() -> getAttributes(bravo, "alpha:unit").getShownAffiliation() == Affiliation.HOSTILE);
+    waitUntil(
+        () -> getAttributes(bravo, "alpha:unit").getShownAffiliation() == Affiliation.HOSTILE);
     assertThat(getLatitude(bravo, "alpha:unit")).isEqualTo(2);
   }
 
@@ -211,14 +211,16 @@ class FederationTest {
     submitReport(bravo, "a-twin", FRIEND);
     waitUntil(() -> isShown(bravo, "alpha:unit"));
     amendAffiliation(bravo, "alpha:unit", Affiliation.HOSTILE);
-    if (isAlias) submitRequest(bravo, new Request.Merge("alpha:unit", 0, createOrigin(), 0, "a-twin"));
+    if (isAlias)
+      submitRequest(bravo, new Request.Merge("alpha:unit", 0, createOrigin(), 0, "a-twin"));
     scheduler.runForMillis(5_000);
     submitPosition("unit", 2, Quality.NONE.withNewTrack());
     scheduler.runForMillis(15_000);
 
     assertThat(getShownIds(bravo)).containsExactlyInAnyOrder("a-twin", "alpha:unit");
     assertThat(getLatitude(bravo, "alpha:unit")).isEqualTo(2);
-    assertThat(getAttributes(bravo, "alpha:unit").getShownAffiliation()).isEqualTo(Affiliation.FRIEND);
+    assertThat(getAttributes(bravo, "alpha:unit").getShownAffiliation())
+        .isEqualTo(Affiliation.FRIEND);
     assertThat(getAttributes(alpha, "unit").getShownAffiliation()).isEqualTo(Affiliation.FRIEND);
   }
 
@@ -277,6 +279,39 @@ class FederationTest {
     assertAffiliationInBothClusters("q", Affiliation.HOSTILE);
   }
 
+  @Test
+  void idPrefixOfAnAliasExportsItsPrimary() {
+    int mask = TrackFilter.ANY_VALUE_MASK;
+    connectClusters(
+        new TrackFilter(0, 0, 200_000, 200_000, mask, mask, "q"), Federate.Quota.DEFAULT);
+    keepOnlyOrderInvariant();
+    submitReport(alpha, "p", FRIEND);
+    submitReport(alpha, "q", FRIEND);
+    scheduler.runForMillis(5_000);
+    assertThat(getShownIds(bravo)).containsExactly("alpha:q");
+    submitRequest(alpha, new Request.Merge("q", 0, createOrigin(), 0, "p"));
+
+    waitUntil(() -> getShownIds(bravo).equals(List.of("alpha:p")));
+  }
+
+  @Test
+  void clusterThatFederatesWithTheOriginLaterShowsAnEarlierAmendment() {
+    SimulatedCluster charlie = addCluster("charlie");
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    federateClusters(bravo, charlie, TrackFilter.ALL, Federate.Quota.DEFAULT);
+    submitReport(alpha, "unit", FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    amendAffiliation(bravo, "alpha:unit", Affiliation.HOSTILE);
+    scheduler.runForMillis(5_000);
+    federateClusters(alpha, charlie, TrackFilter.ALL, Federate.Quota.DEFAULT);
+
+    waitUntil(
+        () ->
+            isShown(charlie, "alpha:unit")
+                && getAttributes(charlie, "alpha:unit").getShownAffiliation()
+                    == Affiliation.HOSTILE);
+  }
+
   private void assertAffiliationInBothClusters(String trackId, Affiliation expected) {
     assertThat(getAttributes(alpha, trackId).getShownAffiliation()).isEqualTo(expected);
     assertThat(getAttributes(bravo, "alpha:" + trackId).getShownAffiliation()).isEqualTo(expected);
@@ -285,19 +320,26 @@ class FederationTest {
   /** The other invariants expect that each id has only the effects of its own requests. */
   private void keepOnlyOrderInvariant() {
     federation.clusters.forEach(
-        cluster -> cluster.invariants.removeIf(invariant -> !(invariant instanceof MonotonicPicture)));
+        cluster ->
+            cluster.invariants.removeIf(invariant -> !(invariant instanceof MonotonicPicture)));
   }
 
   private void submitPosition(String trackId, double latitude, Quality quality) {
     Observation observation =
-        alpha.settings.precision()
-            .roundObservation(scheduler.getTrueWallMillis(), latitude, 1, Double.NaN, Double.NaN, Double.NaN);
+        alpha
+            .settings
+            .precision()
+            .roundObservation(
+                scheduler.getTrueWallMillis(), latitude, 1, Double.NaN, Double.NaN, Double.NaN);
     submitRequest(alpha, new Request.Report(trackId, observation, "sensor", FRIEND, quality));
     scheduler.runForMillis(1_500);
   }
 
   private static double getLatitude(SimulatedCluster cluster, String trackId) {
-    return cluster.settings.precision().toDegrees(getPicture(cluster).get(trackId).observation().latitude());
+    return cluster
+        .settings
+        .precision()
+        .toDegrees(getPicture(cluster).get(trackId).observation().latitude());
   }
 
   @Test
@@ -451,12 +493,17 @@ class FederationTest {
   private void connectClusters(TrackFilter filter, Federate.Quota quota) {
     federation.clusters.forEach(cluster -> cluster.getMachines().forEach(Machine::startProcess));
     scheduler.runForMillis(10_000);
-    federation.setFederate(
-        alpha, federation.createFederate(alpha, bravo, filter, List.of(), quota));
-    federation.setFederate(
-        bravo, federation.createFederate(bravo, alpha, filter, List.of(), quota));
-    scheduler.runForMillis(10_000);
+    federateClusters(alpha, bravo, filter, quota);
     assertThat(getStatus(alpha).isConnected() && getStatus(bravo).isConnected()).isTrue();
+  }
+
+  private void federateClusters(
+      SimulatedCluster first, SimulatedCluster second, TrackFilter filter, Federate.Quota quota) {
+    federation.setFederate(
+        first, federation.createFederate(first, second, filter, List.of(), quota));
+    federation.setFederate(
+        second, federation.createFederate(second, first, filter, List.of(), quota));
+    scheduler.runForMillis(10_000);
   }
 
   private void setFilter(TrackFilter filter, List<String> markings) {

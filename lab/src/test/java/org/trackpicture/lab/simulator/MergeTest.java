@@ -309,6 +309,18 @@ class MergeTest {
     }
   }
 
+  @Test
+  void amendmentJustAfterASeparationChangesOnlyTheFormerAlias() {
+    mergeTracks();
+    assertThat(submitRequest(createDecision(aliasId, ""))).isInstanceOf(Result.Saved.class);
+    assertThat(isListed(radio)).as("the picture still has the merge").isTrue();
+    Result result = submitRequest(createAmendment(aliasId));
+
+    assertThat(result).isInstanceOf(Result.Saved.class);
+    waitForTrack(aliasId, track -> track.attributes().getShownAffiliation() == Affiliation.HOSTILE);
+    assertThat(getTrack(radio, primaryId).attributes().operatorAffiliation()).isNull();
+  }
+
   private void mergeTracks() {
     reportBoth(AIRCRAFT);
     assertThat(submitRequest(createDecision(aliasId, primaryId))).isInstanceOf(Result.Saved.class);

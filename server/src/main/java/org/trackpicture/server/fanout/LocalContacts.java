@@ -20,6 +20,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.LocalAdmission;
+import org.trackpicture.core.facts.MergeState;
+import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.TrackFacts;
@@ -139,7 +141,34 @@ public final class LocalContacts {
   void onSavedTrack(TrackState track) {
     if (table.findFacts(track.id()) != null) {
       changedIds.add(track.id());
+      for (MergeState merge : track.attributes().getMerges()) {
+        String aliasId = merge.aliasId();
+        if (!aliasId.isEmpty()
+            && !merge.isActive()
+            && !track.attributes().getMergedIds().contains(aliasId)) {
+          queueInput(context -> returnAliasFacts(track.id(), aliasId, context));
+        }
+      }
     }
+  }
+
+  /** Only the saved track of a separated alias can cover the facts that were stated for it. */
+  private void returnAliasFacts(String primaryId, String aliasId, EncodingContext context) {
+    UnsavedFacts unsaved = table.findFacts(primaryId);
+    if (unsaved == null) {
+      return;
+    }
+    unsaved
+        .factsBySenderId()
+        .forEach(
+            (senderId, facts) -> {
+              TrackFacts moved =
+                  MergedFacts.moveFacts(
+                      MergedFacts.selectFacts(facts, aliasId::equals), primaryId, aliasId);
+              TrackFacts kept = MergedFacts.selectFacts(facts, id -> !id.equals(aliasId));
+              changeFacts(aliasId, held -> held.addFacts(senderId, moved, context), context);
+              changeFacts(primaryId, held -> held.replaceFacts(senderId, kept, context), context);
+            });
   }
 
   /** Applies the queued inputs, and returns the ids whose contacts have changed or ended. */
