@@ -139,6 +139,15 @@ public final class LocalContacts {
   }
 
   void onSavedTrack(TrackState track) {
+    if (table.getAllFacts().isEmpty()) {
+      return;
+    }
+    long enteredAtMillis = track.attributes().lineage().enteredAtMillis();
+    for (MergeState merge : track.attributes().getMerges()) {
+      if (enteredAtMillis != 0 && merge.aliasId().isEmpty() && !merge.isActive()) {
+        queueInput(context -> retractEntry(merge.primaryId(), enteredAtMillis, context));
+      }
+    }
     if (table.findFacts(track.id()) != null) {
       changedIds.add(track.id());
       for (MergeState merge : track.attributes().getMerges()) {
@@ -149,6 +158,16 @@ public final class LocalContacts {
           queueInput(context -> returnAliasFacts(track.id(), aliasId, context));
         }
       }
+    }
+  }
+
+  /** A manual entry for an alias was shown at its primary, but is saved after their separation. */
+  private void retractEntry(String primaryId, long enteredAtMillis, EncodingContext context) {
+    UnsavedFacts unsaved = table.findFacts(primaryId);
+    Position position = unsaved == null ? null : unsaved.facts().position();
+    if (position != null && position.enteredAtMillis() == enteredAtMillis) {
+      changeFacts(primaryId, held -> held.retractManualFacts(context), context);
+      sharing.onChange(primaryId);
     }
   }
 
