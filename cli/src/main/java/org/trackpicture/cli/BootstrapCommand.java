@@ -30,6 +30,14 @@ final class BootstrapCommand implements Callable<Integer> {
         exception -> String.valueOf(exception.getMessage()).contains(AdminResult.UNANSWERED_DETAIL),
         "more posts");
     shardWait.waitUntilAllShardsSave(client, "have no owner; check the status of the posts");
+    shardWait.retryWhile(
+        () -> {
+          if (client.getStatus().path("state").asText().equals("recovering")) {
+            throw new IOException("its state is recovering");
+          }
+        },
+        exception -> true,
+        "the post to warm up");
     return 0;
   }
 }

@@ -81,8 +81,11 @@ public record PostStatus(
 
   /** Returns this snapshot for a post that others have removed from their roster. */
   public PostStatus asCutOff() {
-    return copyWith(
-        state == State.CONNECTED ? State.CUT_OFF : state, clusterTimeMillis, picture, counters);
+    return withState(state == State.CONNECTED ? State.CUT_OFF : state);
+  }
+
+  public PostStatus withState(State newState) {
+    return copyWith(newState, clusterTimeMillis, picture, counters);
   }
 
   /** Returns the history of this post's data. */

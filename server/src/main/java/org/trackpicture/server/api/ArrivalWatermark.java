@@ -22,6 +22,9 @@ final class ArrivalWatermark implements SelectStrategy {
   /** An idle loop wakes at this interval, which bounds how early the watermark is. */
   private static final long TICK_MILLIS = 20;
 
+  /** Between the protocol thread and a warm-up; see post-jvm.options. */
+  private static final int THREAD_PRIORITY = Thread.MIN_PRIORITY + 1;
+
   /** A selector returns a limited number of keys per poll, so this many may not be all. */
   private static final int MAX_COMPLETE_POLL_COUNT = 128;
 
@@ -50,7 +53,7 @@ final class ArrivalWatermark implements SelectStrategy {
     EventLoopGroup eventLoops =
         new MultiThreadIoEventLoopGroup(
             loopCount,
-            new DefaultThreadFactory("http", true, Thread.MIN_PRIORITY),
+            new DefaultThreadFactory("http", true, THREAD_PRIORITY),
             NioIoHandler.newFactory(
                 SelectorProvider.provider(),
                 () -> {

@@ -49,6 +49,9 @@ final class ReportEndpoint {
   /** A larger body is parsed on a worker thread, so that it does not delay consoles. */
   private static final int MAX_INLINE_BODY_BYTES = 256 * 1024;
 
+  /** Under pressure, a later event loop parses nothing, so that it catches up. */
+  private static final long MAX_LOOP_DELAY_MILLIS = 750;
+
   private static final String NAME_PATH_PREFIX = "/v1/names/";
   private static final String WITHDRAWAL_PATH_PREFIX = "/v1/withdrawals/";
 
@@ -98,7 +101,9 @@ final class ReportEndpoint {
             Permission.SUBMIT_REPORTS,
             MAX_BODY_BYTES,
             exchange -> {
-              limits.checkProcessorTime();
+              limits.checkProcessorTime(
+                  post.isUnderPressure()
+                      && ArrivalWatermark.getDelayMillis() > MAX_LOOP_DELAY_MILLIS);
               RequestTimer timer = RequestTimer.createForReports(post);
               if (exchange.getBody().readableBytes() <= MAX_INLINE_BODY_BYTES) {
                 submitReports(exchange, timer);

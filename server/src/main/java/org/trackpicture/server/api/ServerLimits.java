@@ -67,8 +67,8 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
   }
 
   /** Throws {@link ProblemException} if the post has no processor time to parse a body. */
-  void checkProcessorTime() {
-    if (isShedding.getAsBoolean()) {
+  void checkProcessorTime(boolean isEventLoopLate) {
+    if (isEventLoopLate || isShedding.getAsBoolean()) {
       throw new ProblemException(
           HttpResponseStatus.SERVICE_UNAVAILABLE,
           "the post lacks processor time; nothing was submitted, so send to another post");

@@ -44,6 +44,9 @@ public final class FanOut implements PictureListener, AutoCloseable {
   /** Subscribers and peers get a contact's newest state at this interval. */
   private static final long CONTACT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Longer cycles would save little more. */
+  private static final double MAX_SLOWDOWN = 4;
+
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
@@ -247,7 +250,8 @@ public final class FanOut implements PictureListener, AutoCloseable {
       // A status must follow the steps that it covers.
       boolean isStatusDue = nowNanos - nextStatusNanos >= 0;
       if (nowNanos - nextCycleNanos >= 0 || isStatusDue || !tasks.isEmpty()) {
-        nextCycleNanos = nowNanos + cycleNanos;
+        nextCycleNanos =
+            nowNanos + (long) (cycleNanos * Math.min(MAX_SLOWDOWN, post.getSlowdown()));
         // Tasks are taken before the ring is drained, so each sees what was published before it.
         List<Runnable> dueTasks = Stream.generate(tasks::poll).takeWhile(Objects::nonNull).toList();
         sendLiveSteps(context);

@@ -36,7 +36,10 @@ public record LocalContactRecorder(PostHandle post, LocalContacts contacts) impl
     addPendingReports(requests, answer, FIRST_CHECK_DELAY_MILLIS);
     return answer.thenApply(
         results -> {
-          contacts.addResults(requests, results);
+          contacts.addResults(
+              requests,
+              results,
+              post.isUnderPressure() && post.getStatus().state() == PostStatus.State.CONNECTED);
           return results;
         });
   }
@@ -98,6 +101,11 @@ public record LocalContactRecorder(PostHandle post, LocalContacts contacts) impl
   @Override
   public PostStatus getStatus() {
     return post.getStatus();
+  }
+
+  @Override
+  public double getSlowdown() {
+    return post.getSlowdown();
   }
 
   @Override

@@ -47,6 +47,9 @@ import org.trackpicture.server.task.TaskErrors;
 public final class LocalContacts {
   private static final int QUEUE_CAPACITY = 200_000;
 
+  /** About 250 reports a second, at the cycle of a post that lacks processor time. */
+  private static final int SHEDDING_QUEUE_CAPACITY = 50;
+
   /** Bounds the delay that a flood of unsaved requests adds to the saved streams. */
   private static final int MAX_CHANGES_PER_CYCLE = 5_000;
 
@@ -84,6 +87,11 @@ public final class LocalContacts {
    * The owner does not know a contact, so its answer to a removal says nothing about one.
    */
   public void addResults(List<Request> requests, List<Result> results) {
+    addResults(requests, results, false);
+  }
+
+  /** A post that {@code isShedding} keeps few ordinary reports, which cost more than saved ones. */
+  void addResults(List<Request> requests, List<Result> results, boolean isShedding) {
     for (int index = 0; index < results.size(); index++) {
       Request request = requests.get(index);
       Result result = results.get(index);
@@ -94,7 +102,11 @@ public final class LocalContacts {
       if (request instanceof Request.Drop
           || request instanceof Request.Withdrawal
           || (isReport && Refusals.needsRetry(result))) {
-        queueInput(context -> applyRequest(request, result, context));
+        if (isShedding && isOrdinaryReport(request) && inputs.size() >= SHEDDING_QUEUE_CAPACITY) {
+          evictedCount.incrementAndGet();
+        } else {
+          queueInput(context -> applyRequest(request, result, context));
+        }
       }
     }
   }
@@ -280,9 +292,12 @@ public final class LocalContacts {
     boolean isShed =
         refused.reason() == RefusalReason.OVERLOADED
             && context.status().state() == PostStatus.State.CONNECTED
-            && request instanceof Request.Report report
-            && !report.isAlert();
+            && isOrdinaryReport(request);
     return !(isShed && UnsavedFacts.isLive(saved)) && changesContact(request, saved);
+  }
+
+  private static boolean isOrdinaryReport(Request request) {
+    return request instanceof Request.Report report && !report.isAlert();
   }
 
   /** The drop of a saved track has an effect only once it is saved. */

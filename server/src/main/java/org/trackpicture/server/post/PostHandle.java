@@ -41,6 +41,19 @@ public interface PostHandle {
    */
   PostStatus getStatus();
 
+  /**
+   * Returns the factor by which a lack of processor time lengthens the intervals of periodic work:
+   * from 1, without any lack, to 5.
+   */
+  default double getSlowdown() {
+    return 1;
+  }
+
+  /** Returns whether the post lacks so much processor time that it must omit optional work. */
+  default boolean isUnderPressure() {
+    return getSlowdown() >= 3;
+  }
+
   /** Returns the current cluster time in Unix milliseconds. */
   long getClusterTimeMillis();
 

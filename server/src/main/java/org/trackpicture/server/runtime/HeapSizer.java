@@ -4,6 +4,8 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.util.List;
+import javax.management.JMException;
+import javax.management.ObjectName;
 
 /**
  * Decides when G1 marks the heap, and how large the heap is afterwards. G1 itself gives all free
@@ -26,8 +28,6 @@ final class HeapSizer {
   /** A young collection takes about the same time at any size, so a busy post needs a large one. */
   private static final long YOUNG_BYTES_PER_TRACK = 1_024;
 
-  private static final String FREE_PERCENT_OPTION = "MinHeapFreeRatio";
-
   private final HotSpotDiagnosticMXBean options =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final List<MemoryPoolMXBean> oldPools =
@@ -43,9 +43,9 @@ final class HeapSizer {
   void checkHeap(long trackCount) {
     long oldBytes = oldPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
     if (isMarkingDue(oldBytes) && readOption("ExplicitGCInvokesConcurrent").equals("true")) {
-      options.setVMOption(
-          FREE_PERCENT_OPTION,
-          Long.toString(Math.min(maxFreePercent, computeFreePercent(trackCount, oldBytes))));
+      long freePercent =
+          computeFreePercent(trackCount, oldBytes, Runtime.getRuntime().totalMemory());
+      options.setVMOption("MinHeapFreeRatio", Long.toString(Math.min(maxFreePercent, freePercent)));
       System.gc();
     }
   }
@@ -61,10 +61,26 @@ final class HeapSizer {
     return true;
   }
 
-  /** Returns the young generation's part of the heap when the old one is at its largest. */
-  static long computeFreePercent(long trackCount, long oldBytes) {
+  /**
+   * Returns the free share of the heap that gives the young generation its size while the old one
+   * is at its largest. G1 applies it to all used space at the end of the marking, so a share for a
+   * heap that is large enough would grow it for a young generation that has filled it.
+   */
+  static long computeFreePercent(long trackCount, long oldBytes, long heapBytes) {
     long youngBytes = Math.max(MIN_YOUNG_BYTES, trackCount * YOUNG_BYTES_PER_TRACK);
-    return 100 * youngBytes / (youngBytes + oldBytes);
+    return heapBytes - oldBytes >= youngBytes * 7 / 8
+        ? 0
+        : 100 * (youngBytes - (heapBytes - oldBytes) / 2) / (youngBytes + oldBytes);
+  }
+
+  /** Runs a full collection, which a class histogram does and {@link System#gc} does not. */
+  static void compactHeap() throws JMException {
+    ManagementFactory.getPlatformMBeanServer()
+        .invoke(
+            new ObjectName("com.sun.management:type=DiagnosticCommand"),
+            "gcClassHistogram",
+            new Object[] {new String[0]},
+            new String[] {String[].class.getName()});
   }
 
   private String readOption(String name) {

@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import org.trackpicture.core.cluster.ProcessHistory;
 import org.trackpicture.server.config.ConfigException;
 import org.trackpicture.server.config.ErrorMessages;
+import org.trackpicture.server.task.PeriodicTask;
 
 /**
  * The life cycle of a post's process. Exit status: 0 after SIGTERM or SIGINT, 1 after an internal
@@ -45,6 +46,12 @@ public final class PostMain {
     // A post that is still starting holds no role, so it can end at once.
     Runtime.getRuntime().addShutdownHook(new Thread(PostMain::stopGracefully, "shutdown"));
     CompilerPriority.lowerPriority();
+    // It runs until the process ends.
+    PeriodicTask unused =
+        new PeriodicTask(
+            "processor-affinity",
+            ProcessorAffinity.INTERVAL_MILLIS,
+            new ProcessorAffinity()::checkQuota);
     try {
       PostConfig config = PostConfig.loadFile(configFile);
       RUNNING_SERVER.set(PostServer.startServer(config, null));

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +83,8 @@ public final class PostServer implements AutoCloseable {
   private final RevocationHistory revocations;
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
-  private PostServer(PostConfig config, @Nullable ProcessHistory history, boolean isVolatile)
+  private PostServer(
+      PostConfig config, @Nullable ProcessHistory history, Clock clock, boolean isVolatile)
       throws IOException {
     this.config = config;
     this.isVolatile = isVolatile;
@@ -130,7 +132,7 @@ public final class PostServer implements AutoCloseable {
       archive.startThread();
       fanOut = registerComponent(new FanOut(settings));
       fanOut.setRecorder(archive.getRecorder());
-      protocol = registerComponent(createProtocolThread(directory, settings, history));
+      protocol = registerComponent(createProtocolThread(directory, settings, history, clock));
       fanOut.startThread(protocol, protocol.getStarvationMonitor()::yieldToEventLoops);
       PostHandle post = new LocalContactRecorder(protocol, fanOut.getLocalContacts());
       Outbox outbox =
@@ -171,14 +173,16 @@ public final class PostServer implements AutoCloseable {
               }));
       haltIfUndone();
       // Last, so that a process which cannot start never supersedes the post's running incarnation.
-      protocol.startThread();
+      if (!isVolatile) {
+        protocol.startThread();
+      }
       protocol.getStarvationMonitor().setEventLoopDelay(api::getEventLoopDelayMillis);
       api.setShedding(protocol.getStarvationMonitor()::mustYield);
       registerComponent(
           new PeriodicTask(
-              "starvation-monitor",
-              StarvationMonitor.SAMPLE_INTERVAL_MILLIS,
-              protocol::checkStarvation));
+              "result-timeouts",
+              SubmissionQueue.TIMEOUT_CHECK_INTERVAL_MILLIS,
+              protocol::applyResultTimeout));
     } catch (IOException | RuntimeException exception) {
       close();
       throw exception;
@@ -188,16 +192,16 @@ public final class PostServer implements AutoCloseable {
   /** {@code history} is that of the previous server of this process, or null for the first. */
   public static PostServer startServer(PostConfig config, @Nullable ProcessHistory history)
       throws IOException {
-    PostServer server = new PostServer(config, history, false);
+    PostServer server = new PostServer(config, history, new SystemClock(), false);
     HeapSizer heapSizer = new HeapSizer();
     server.registerComponent(
         new PeriodicTask(
             "heap-sizer",
             HeapSizer.INTERVAL_MILLIS,
             () -> heapSizer.checkHeap(AlarmMonitor.getTrackCount(server.getStatus()))));
-    WarmUp warmUp = server.registerComponent(new WarmUp());
-    server.protocol.delayBootstrap(warmUp.getReadiness());
-    warmUp.startThread(server, config.dataDirectory().resolve(WarmUp.DIRECTORY_NAME));
+    server
+        .registerComponent(new WarmUp())
+        .startThread(server, config.dataDirectory().resolve(WarmUp.DIRECTORY_NAME));
     LOGGER.info(
         "post {} listens for peers on udp://{} and serves {}://{}",
         config.getName(),
@@ -207,9 +211,21 @@ public final class PostServer implements AutoCloseable {
     return server;
   }
 
-  /** Starts a post of a {@link WarmUp}. It never syncs its log, so its data is worthless. */
-  static PostServer startVolatileServer(PostConfig config) throws IOException {
-    return new PostServer(config, null, true);
+  /**
+   * Starts a post of a {@link WarmUpCluster}. It never syncs its log, so its data is worthless, and
+   * its protocol runs only in {@link #runLossyIteration}.
+   */
+  static PostServer startVolatileServer(PostConfig config, Clock clock) throws IOException {
+    return new PostServer(config, null, clock, true);
+  }
+
+  void runLossyIteration(BooleanSupplier isDatagramLost) {
+    protocol.runLossyIteration(isDatagramLost);
+  }
+
+  /** While it is set and the picture is empty, the post tells clients that it is recovering. */
+  void setWarmingUp(boolean isWarmingUp) {
+    protocol.setUnreadyCondition(() -> isWarmingUp && getStepCount() == 0);
   }
 
   PostStatus getStatus() {
@@ -287,9 +303,11 @@ public final class PostServer implements AutoCloseable {
   }
 
   private ProtocolThread createProtocolThread(
-      DataDirectory directory, ClusterSettings settings, @Nullable ProcessHistory history)
+      DataDirectory directory,
+      ClusterSettings settings,
+      @Nullable ProcessHistory history,
+      Clock clock)
       throws IOException {
-    Clock clock = new SystemClock();
     Roster roster = peers.getRoster();
     Counters transportCounters = new Counters();
     UdpTransport transport = registerComponent(openTransport(clock, transportCounters));

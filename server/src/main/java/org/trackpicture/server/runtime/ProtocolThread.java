@@ -1,9 +1,8 @@
 package org.trackpicture.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ProcessHistory;
@@ -46,11 +46,20 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   private static final int MAX_REQUESTS_PER_ITERATION = 1_000;
   // A request passes up to four receive queues. If longer ones admitted more, all would time out.
   private static final long MAX_BACKLOG_MILLIS = 500;
+  // Leaves an admitted request the window's latency, and a second more.
+  private static final long MAX_LIMITED_DELAY_MILLIS = 1_000;
   // Includes the collector's headroom and the clients' buffers; see journal/fair-overload.md.
   private static final int HEAP_BYTES_PER_TRACK = 2_048;
   private static final int MAX_QUEUED_COMMANDS = 64;
   // A fixed period batches the inputs and needs no wake-up calls; see journal/post-jvm.md.
   private static final long POLL_INTERVAL_NANOS = 4_000_000;
+  // An overloaded post must still send heartbeats, or its load would move on to the next post.
+  private static final long RECEIVE_SLICE_MILLIS = 30;
+  private static final long PRESSURE_SAMPLE_NANOS = 100_000_000;
+  // A starved post can take seconds to read a request, and as long to send its results.
+  private static final long STARVED_RESULT_TIMEOUT_MILLIS = 500;
+  // For each unit of slowdown, because the results can wait for a collection and for the quota.
+  private static final long RESULT_MARGIN_MILLIS = 150;
   // Half of the shortest suspicion timeout.
   private static final long STALL_THRESHOLD_MILLIS = 300;
   private static final long STATUS_INTERVAL_MILLIS = 100;
@@ -77,7 +86,9 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   private final Map<String, UnsavedFactsExchange.Entry> unsavedFactsById =
       new ConcurrentHashMap<>();
   private final Thread thread = new Thread(this::runLoop, "protocol");
-  private volatile CompletableFuture<?> bootstrapGate = CompletableFuture.completedFuture(true);
+  private final AdmissionWindow window = new AdmissionWindow();
+  private final ProcessorPressure pressure = new ProcessorPressure();
+  private volatile BooleanSupplier isUnready = () -> false;
   private volatile PostStatus status;
   private volatile long clusterTimeOffsetMillis;
   private volatile boolean holdsRole;
@@ -101,12 +112,15 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
         (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TRACK));
     post.setCompressor(new DeflateCompressor());
     post.setDetailFilter(CotAlertDetail::filterElements);
-    post.setWorkers(tasks -> tasks.parallelStream().forEach(Runnable::run));
     this.status = post.getStatus();
     publishStatus();
   }
 
   void startThread() {
+    // Under pressure, more threads would only take the time of this one.
+    post.setWorkers(
+        tasks ->
+            (getSlowdown() > 1 ? tasks.stream() : tasks.parallelStream()).forEach(Runnable::run));
     watchdog.startThread();
     thread.start();
   }
@@ -115,12 +129,33 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     return starvation;
   }
 
-  /** Any thread may call it, and one must at {@link StarvationMonitor#SAMPLE_INTERVAL_MILLIS}. */
-  void checkStarvation() {
+  /**
+   * Any thread may call it, and one must at {@link SubmissionQueue#TIMEOUT_CHECK_INTERVAL_MILLIS}.
+   */
+  void applyResultTimeout() {
+    starvation.takeSampleIfDue();
+    submissions.applyTimeout(
+        starvation.isStarved()
+            ? STARVED_RESULT_TIMEOUT_MILLIS
+            : SubmissionQueue.RESULT_TIMEOUT_MILLIS
+                - (long) (RESULT_MARGIN_MILLIS * (getSlowdown() - 1)));
+  }
+
+  /** Under starvation, the timer's thread can wait for a second until it is scheduled. */
+  private void checkStarvation() {
     starvation.takeSampleIfDue();
     if (starvation.isStarved()) {
-      submissions.applyStarvedTimeout();
+      applyResultTimeout();
     }
+  }
+
+  @Override
+  public double getSlowdown() {
+    return pressure.getSlowdown();
+  }
+
+  void setUnreadyCondition(BooleanSupplier condition) {
+    isUnready = condition;
   }
 
   /** The roles of a starved post must move at once. */
@@ -156,17 +191,6 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
 
   @Override
   public CompletableFuture<AdminResult> executeAdminCommand(AdminCommand command) {
-    return command instanceof AdminCommand.Bootstrap
-        ? bootstrapGate.thenCompose(unused -> queueCommand(command))
-        : queueCommand(command);
-  }
-
-  /** A new cluster has no users yet, so it can take its first roles with compiled code. */
-  void delayBootstrap(CompletableFuture<?> readiness) {
-    bootstrapGate = readiness;
-  }
-
-  private CompletableFuture<AdminResult> queueCommand(AdminCommand command) {
     CompletableFuture<AdminResult> result = new CompletableFuture<>();
     Consumer<AdminResult> onResult =
         outcome -> {
@@ -206,6 +230,9 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     // A protocol thread that is paused or stalled publishes nothing while its picture falls behind.
     // A starved post reads few of its datagrams, so its clients must prefer another post.
     PostStatus snapshot = starvation.isStarved() ? status.asCutOff() : status;
+    if (isUnready.getAsBoolean()) {
+      snapshot = snapshot.withState(PostStatus.State.RECOVERING);
+    }
     long ageMillis = getClusterTimeMillis() - snapshot.clusterTimeMillis();
     return ageMillis > 2 * STATUS_INTERVAL_MILLIS ? snapshot.withElapsedTime(ageMillis) : snapshot;
   }
@@ -240,22 +267,44 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   }
 
   private void runLoop() {
-    try {
-      while (!stopRequested || post.isEncodingRecord()) {
-        long startNanos = System.nanoTime();
-        runIteration();
-        starvation.recordIteration();
-        checkStarvation();
-        starvation.yieldToEventLoops();
-        LockSupport.parkNanos(startNanos + POLL_INTERVAL_NANOS - System.nanoTime());
-        reportStall(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long sampledAtNanos = System.nanoTime();
+    long sampledGrantedNanos = threads.getCurrentThreadCpuTime();
+    long sleptNanos = 0;
+    while (!stopRequested || post.isEncodingRecord()) {
+      long startNanos = System.nanoTime();
+      if (startNanos - sampledAtNanos >= PRESSURE_SAMPLE_NANOS) {
+        long grantedNanos = threads.getCurrentThreadCpuTime() + sleptNanos;
+        pressure.addSample(startNanos - sampledAtNanos, grantedNanos - sampledGrantedNanos);
+        sampledAtNanos = startNanos;
+        sampledGrantedNanos = grantedNanos;
       }
-      post.storePicture();
-      post.stopCleanly();
-      devices.background().close();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      runIteration(post::onDatagram);
+      checkStarvation();
+      starvation.yieldToEventLoops();
+      sleptNanos += sleepUntil(startNanos + (long) (POLL_INTERVAL_NANOS * getSlowdown()));
+      reportStall(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     }
+    post.storePicture();
+    post.stopCleanly();
+    devices.background().close();
+  }
+
+  /** Returns the time slept, without any wait for the processor after {@code deadlineNanos}. */
+  private static long sleepUntil(long deadlineNanos) {
+    long startNanos = System.nanoTime();
+    LockSupport.parkNanos(deadlineNanos - startNanos);
+    return Math.max(0, Math.min(deadlineNanos - startNanos, System.nanoTime() - startNanos));
+  }
+
+  /** Runs the protocol of a post whose thread was not started. */
+  void runLossyIteration(BooleanSupplier isDatagramLost) {
+    runIteration(
+        (peerId, pair, datagram) -> {
+          if (!isDatagramLost.getAsBoolean()) {
+            post.onDatagram(peerId, pair, datagram);
+          }
+        });
   }
 
   private void reportStall(long iterationMillis) {
@@ -265,7 +314,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     }
   }
 
-  private void runIteration() throws IOException {
+  private void runIteration(UdpTransport.Receiver receiver) {
     long syncedSequence = devices.storage().getSyncedSequence();
     if (syncedSequence > reportedSyncedSequence) {
       reportedSyncedSequence = syncedSequence;
@@ -273,9 +322,9 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     }
     devices.background().runCompletions();
     applyControlInputs();
-    boolean isOverloaded = devices.transport().getBacklogMillis() > MAX_BACKLOG_MILLIS;
-    submissions.drainRequests(isOverloaded ? 0 : MAX_REQUESTS_PER_ITERATION, post::submitRequests);
-    devices.transport().receiveDatagrams(post::onDatagram);
+    admitRequests();
+    // Saving depends on the datagrams, so under pressure they gain on the slices of the picture.
+    devices.transport().receiveDatagrams((long) (RECEIVE_SLICE_MILLIS * getSlowdown()), receiver);
     devices.transport().receiveFederateDatagrams(post::onFederateDatagram);
     devices.transport().takeMovedPeerIds().forEach(post::onPeerMoved);
     Roster receivedRoster = devices.transport().takeReceivedRoster();
@@ -288,9 +337,33 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     post.recordInputDelay(devices.transport().getBacklogMillis());
     post.runDueTasks();
     watchdog.recordProgress();
+    starvation.recordIteration();
     if (devices.clock().getMonotonicMillis() >= nextStatusMillis) {
       publishStatus();
     }
+  }
+
+  /** A takeover also delays results, so only a post under pressure applies the window. */
+  private void admitRequests() {
+    long nowMillis = devices.clock().getMonotonicMillis();
+    int freeCount = window.computeFreeCount(nowMillis);
+    boolean isLimited = freeCount != Integer.MAX_VALUE && isUnderPressure();
+    submissions.drainRequests(
+        devices.transport().getBacklogMillis() > MAX_BACKLOG_MILLIS
+            ? 0
+            : Math.min(MAX_REQUESTS_PER_ITERATION, isLimited ? freeCount : Integer.MAX_VALUE),
+        isLimited ? MAX_LIMITED_DELAY_MILLIS : SubmissionQueue.MAX_TOTAL_DELAY_MILLIS,
+        (clientId, elapsedMillis, requests, onResults) -> {
+          AdmissionWindow.Ticket ticket = window.admitRequests(requests.size(), nowMillis);
+          post.submitRequests(
+              clientId,
+              elapsedMillis,
+              requests,
+              results -> {
+                window.recordAnswer(ticket, devices.clock().getMonotonicMillis());
+                onResults.accept(results);
+              });
+        });
   }
 
   private void applyControlInputs() {
@@ -335,10 +408,14 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   public void close() {
     stopRequested = true;
     watchdog.close();
+    if (thread.getState() == Thread.State.NEW) {
+      devices.background().close();
+    }
     try {
       thread.join(STOP_TIMEOUT_MILLIS);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }
+    submissions.applyTimeout(-1);
   }
 }

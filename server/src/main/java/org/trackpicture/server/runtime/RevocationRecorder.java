@@ -94,6 +94,11 @@ record RevocationRecorder(PostHandle post, RevocationHistory history, Revocation
   }
 
   @Override
+  public double getSlowdown() {
+    return post.getSlowdown();
+  }
+
+  @Override
   public long getMonotonicMillis() {
     return post.getMonotonicMillis();
   }

@@ -15,13 +15,13 @@ import org.trackpicture.core.host.Clock;
  * journal/bug-processor-overload.md has the measurements.
  */
 final class StarvationMonitor {
-  static final long SAMPLE_INTERVAL_MILLIS = 300;
+  private static final long SAMPLE_INTERVAL_MILLIS = 300;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(StarvationMonitor.class);
   private static final double MAX_STARVED_CORES = 0.15;
 
-  /** Five times the protocol thread's period. */
-  private static final long MIN_STARVED_ITERATION_MILLIS = 20;
+  /** Above the protocol thread's longest period. */
+  private static final long MIN_STARVED_ITERATION_MILLIS = 30;
 
   /** A pause of the process looks like one such sample. */
   private static final int MIN_STARVED_SAMPLE_COUNT = 2;

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.ingress.FairOrder;
@@ -28,12 +27,12 @@ final class SubmissionQueue {
   private static final long MAX_QUEUE_DELAY_MILLIS = 1_000;
 
   /** Leaves the post a second to answer the last part of a large submission. */
-  private static final long MAX_TOTAL_DELAY_MILLIS = 3_500;
+  static final long MAX_TOTAL_DELAY_MILLIS = 3_500;
 
-  private static final long RESULT_TIMEOUT_MILLIS = 4_900;
+  static final long TIMEOUT_CHECK_INTERVAL_MILLIS = 100;
 
-  /** A starved post can take seconds to read a request, and as long to send its results. */
-  private static final long STARVED_RESULT_TIMEOUT_MILLIS = 500;
+  /** Leaves 100 ms of the 5 s for sending the results. */
+  static final long RESULT_TIMEOUT_MILLIS = 4_900 - TIMEOUT_CHECK_INTERVAL_MILLIS;
 
   private static final int MAX_PART_REQUEST_COUNT = 1_000;
 
@@ -59,9 +58,9 @@ final class SubmissionQueue {
       progressAtMillis = nowMillis;
     }
 
-    private boolean isExpired(long nowMillis) {
+    private boolean isExpired(long nowMillis, long maxDelayMillis) {
       return nowMillis - progressAtMillis > MAX_QUEUE_DELAY_MILLIS
-          || nowMillis - queuedAtMillis > MAX_TOTAL_DELAY_MILLIS;
+          || nowMillis - queuedAtMillis > maxDelayMillis;
     }
   }
 
@@ -102,14 +101,15 @@ final class SubmissionQueue {
   }
 
   /**
-   * The results come in time even if the protocol thread does not run. They are {@code unknown}
-   * only if it has taken the requests. The timeouts include {@code elapsedMillis}.
+   * With {@link #applyTimeout}, the results come even if the protocol thread does not run. They are
+   * {@code unknown} only if it has taken the requests. The timeouts include {@code elapsedMillis}.
    */
   CompletableFuture<List<Result>> addRequests(
       String clientId, long elapsedMillis, List<Request> requests) {
     long nowMillis = clock.getMonotonicMillis();
     if (nowMillis - drainedAtMillis > MAX_QUEUE_DELAY_MILLIS) {
-      removeExpiredParts(nowMillis).forEach(part -> part.results().complete(refusePart(part)));
+      removeExpiredParts(nowMillis, MAX_TOTAL_DELAY_MILLIS)
+          .forEach(part -> part.results().complete(refusePart(part)));
     }
     return queueRequests(clientId, elapsedMillis, requests);
   }
@@ -163,17 +163,12 @@ final class SubmissionQueue {
     removeAnsweredParts();
     unansweredParts.add(part);
     addRequestCount(submission.clientId, requests.size());
-    return part.results()
-        .orTimeout(
-            RESULT_TIMEOUT_MILLIS - (submission.progressAtMillis - submission.queuedAtMillis),
-            TimeUnit.MILLISECONDS)
-        .exceptionally(timeout -> resolveTimeout(part));
+    return part.results();
   }
 
-  /** Applies the shorter timeout of a post that lacks processor time. Any thread may call it. */
-  void applyStarvedTimeout() {
-    for (Part part :
-        findPartsQueuedBefore(clock.getMonotonicMillis() - STARVED_RESULT_TIMEOUT_MILLIS)) {
+  /** Answers what is older than {@code timeoutMillis}. Any thread may call it. */
+  void applyTimeout(long timeoutMillis) {
+    for (Part part : findPartsQueuedBefore(clock.getMonotonicMillis() - timeoutMillis)) {
       part.results().complete(resolveTimeout(part));
     }
   }
@@ -181,7 +176,7 @@ final class SubmissionQueue {
   private synchronized List<Part> findPartsQueuedBefore(long timeMillis) {
     removeAnsweredParts();
     return unansweredParts.stream()
-        .filter(part -> part.submission().queuedAtMillis < timeMillis)
+        .filter(part -> part.submission().queuedAtMillis < timeMillis && !part.results().isDone())
         .toList();
   }
 
@@ -201,12 +196,13 @@ final class SubmissionQueue {
 
   /**
    * Refuses what has waited too long, and passes all decisions and about {@code maxRequestCount}
-   * other requests to {@code receiver}.
+   * other requests, of at most {@code maxDelayMillis} of age, to {@code receiver}.
    */
-  void drainRequests(int maxRequestCount, Receiver receiver) {
+  void drainRequests(int maxRequestCount, long maxDelayMillis, Receiver receiver) {
     long nowMillis = clock.getMonotonicMillis();
     drainedAtMillis = nowMillis;
-    removeExpiredParts(nowMillis).forEach(part -> part.results().complete(refusePart(part)));
+    removeExpiredParts(nowMillis, maxDelayMillis)
+        .forEach(part -> part.results().complete(refusePart(part)));
     for (Part part : removeDueParts(maxRequestCount)) {
       Submission submission = part.submission();
       submission.progressAtMillis = nowMillis;
@@ -218,9 +214,17 @@ final class SubmissionQueue {
     }
   }
 
-  private synchronized List<Part> removeExpiredParts(long nowMillis) {
+  private synchronized List<Part> removeExpiredParts(long nowMillis, long maxDelayMillis) {
     List<Part> expiredParts = new ArrayList<>();
-    parts.removeIf(part -> part.submission().isExpired(nowMillis) && expiredParts.add(part));
+    parts.removeIf(
+        part ->
+            part.submission()
+                    .isExpired(
+                        nowMillis,
+                        part.rank() == FairOrder.DECISION_RANK
+                            ? MAX_TOTAL_DELAY_MILLIS
+                            : maxDelayMillis)
+                && expiredParts.add(part));
     expiredParts.forEach(
         part -> addRequestCount(part.submission().clientId, -part.requests().size()));
     return expiredParts;

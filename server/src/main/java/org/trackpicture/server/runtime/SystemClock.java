@@ -20,16 +20,19 @@ public final class SystemClock implements Clock {
 
   private final LongSupplier nanoClock;
   private final LongSupplier uptimeMillisClock;
+  private final LongSupplier wallMillisClock;
   private final long originNanos;
   private final long originUptimeMillis;
   private volatile long suspendedMillis;
   private volatile long nextUptimeCheckMillis;
 
   public SystemClock() {
-    this(System::nanoTime, openUptimeClock());
+    this(System::nanoTime, openUptimeClock(), System::currentTimeMillis);
   }
 
-  SystemClock(LongSupplier nanoClock, LongSupplier uptimeMillisClock) {
+  SystemClock(
+      LongSupplier nanoClock, LongSupplier uptimeMillisClock, LongSupplier wallMillisClock) {
+    this.wallMillisClock = wallMillisClock;
     this.nanoClock = nanoClock;
     this.uptimeMillisClock = uptimeMillisClock;
     originNanos = nanoClock.getAsLong();
@@ -47,7 +50,7 @@ public final class SystemClock implements Clock {
 
   @Override
   public long getWallMillis() {
-    return System.currentTimeMillis();
+    return wallMillisClock.getAsLong();
   }
 
   private long getRunningMillis() {

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.server.config.InitializedCluster;
 
 /**
@@ -28,10 +28,16 @@ import org.trackpicture.server.config.InitializedCluster;
  * would only occupy the compilers.
  */
 final class WarmUpLoad implements AutoCloseable {
-  private static final int TRACK_COUNT = 4_000;
-  private static final int REPORTS_PER_REQUEST = 12;
-  private static final long REQUEST_INTERVAL_MILLIS = 5;
-  private static final int CONNECTIONS_PER_POST = 12;
+  private static final int TRACK_COUNT = 1_200;
+  private static final int MILLIS_PER_NEW_TRACK = 200;
+  private static final int MAX_REPORTS_PER_REQUEST = 32;
+  private static final int REQUESTS_PER_ROUND = 3;
+  private static final int CONNECTIONS_PER_POST = 8;
+
+  /** Each round renews a connection with this probability, which runs the code of a handshake. */
+  private static final double RECONNECTION_PROBABILITY = 0.1;
+
+  private static final long FRACTION_SCALE = 100_000_000_000_000L;
   private static final String[] DOMAINS = {"air", "land", "sea"};
   private static final String[] AFFILIATIONS = {"friend", "hostile", "neutral", "unknown"};
   private static final String[] STREAM_QUERIES = {
@@ -51,59 +57,78 @@ final class WarmUpLoad implements AutoCloseable {
   private final EventLoopGroup eventLoop =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final SplittableRandom random = new SplittableRandom(1);
-  private final long startMillis = System.currentTimeMillis();
+  private final List<Channel> connections = new ArrayList<>();
+  private final Clock clock;
+  private final long startMillis;
   private final InitializedCluster cluster;
   private final List<PostConfig> posts;
   private final SslContext tls;
 
-  WarmUpLoad(InitializedCluster cluster, List<PostConfig> posts) throws IOException {
+  WarmUpLoad(InitializedCluster cluster, List<PostConfig> posts, Clock clock)
+      throws IOException, InterruptedException {
+    this.clock = clock;
+    startMillis = clock.getWallMillis();
     this.cluster = cluster;
     this.posts = posts;
     tls =
         SslContextBuilder.forClient()
             .trustManager(Objects.requireNonNull(cluster.caFile()).toFile())
             .build();
-  }
-
-  void runLoad(BooleanSupplier isOver) throws InterruptedException {
-    List<Channel> connections = new ArrayList<>();
     for (int index = 0; index < CONNECTIONS_PER_POST * posts.size(); index++) {
       connections.add(openConnection(posts.get(index % posts.size()).httpAddress()));
     }
-    for (PostConfig post : posts) {
+    for (PostConfig post : List.of(posts.get(0), posts.get(posts.size() - 1))) {
       for (String query : STREAM_QUERIES) {
         sendRequest(openConnection(post.httpAddress()), "GET /v1/stream" + query, UPGRADE_HEADERS);
       }
     }
-    while (!isOver.getAsBoolean()) {
+  }
+
+  void sendRequests() throws InterruptedException {
+    for (int count = 0; count < REQUESTS_PER_ROUND; count++) {
+      sendRandomRequest(random.nextInt(connections.size()));
+    }
+    if (random.nextDouble() < RECONNECTION_PROBABILITY) {
       int index = random.nextInt(connections.size());
-      Channel connection = connections.get(index);
-      if (Boolean.TRUE.equals(connection.attr(IS_BUSY).get())) {
-        // The cluster is slow, so the load falls.
-      } else if (random.nextInt(40) == 0) {
-        sendRequest(connection, random.nextBoolean() ? "GET /v1/status" : "GET /healthz", "\r\n");
-      } else {
-        String body = createReports(index % posts.size());
-        sendRequest(
-            connection,
-            "POST /v1/reports",
-            "Content-Type: application/x-ndjson\r\nContent-Length: "
-                + body.length()
-                + "\r\n\r\n"
-                + body);
-      }
-      Thread.sleep(REQUEST_INTERVAL_MILLIS);
+      var unused =
+          connections
+              .set(index, openConnection(posts.get(index % posts.size()).httpAddress()))
+              .close();
+    }
+  }
+
+  private void sendRandomRequest(int index) {
+    Channel connection = connections.get(index);
+    if (Boolean.TRUE.equals(connection.attr(IS_BUSY).get())) {
+      // The cluster is slow, so the load falls.
+    } else if (random.nextInt(20) == 0) {
+      sendRequest(connection, random.nextBoolean() ? "GET /v1/status" : "GET /healthz", "\r\n");
+    } else {
+      String body = createReports(index % posts.size());
+      sendRequest(
+          connection,
+          "POST /v1/reports",
+          "Content-Type: application/x-ndjson\r\nContent-Length: "
+              + body.length()
+              + "\r\n\r\n"
+              + body);
     }
   }
 
   /** Mixes home and pool ids, stated and unstated accuracy, late reports, and second sensors. */
   private String createReports(int postIndex) {
     StringBuilder body = new StringBuilder();
-    for (int index = 0; index < REPORTS_PER_REQUEST; index++) {
-      // The square makes a few tracks frequent, and keeps new ones coming.
+    // A radio's uplink carries few reports.
+    int maxCount = posts.get(postIndex).linkKbps() < 1_000 ? 4 : MAX_REPORTS_PER_REQUEST;
+    for (int index = random.nextInt(maxCount); index >= 0; index--) {
+      // The square makes a few tracks frequent, and the offset keeps new ones coming.
       int track = (int) (TRACK_COUNT * Math.pow(random.nextDouble(), 2));
-      int homeIndex = track % 5 == 0 ? 0 : postIndex;
-      long timeMillis = System.currentTimeMillis() - random.nextInt(index == 0 ? 3_000 : 100);
+      track +=
+          track < TRACK_COUNT / 2
+              ? 0
+              : (int) ((clock.getWallMillis() - startMillis) / MILLIS_PER_NEW_TRACK);
+      int homeIndex = track % 5 == 0 ? 0 : postIndex % 2;
+      long timeMillis = clock.getWallMillis() - random.nextInt(index == 0 ? 3_000 : 100);
       double course = track % 360;
       double speed = track % 7 == 0 ? 0 : track % 3 == 0 ? 200 : 8;
       double degrees = speed * (timeMillis - startMillis) / 111e6;
@@ -131,6 +156,9 @@ final class WarmUpLoad implements AutoCloseable {
       }
       if (track % 2 == 0) {
         appendNumber("accuracy_m", 20, 15, body);
+        if (track % 3 == 0) {
+          appendNumber("alt_accuracy_m", 10, 10, body);
+        }
         appendNumber("speed_accuracy_mps", 1, 1, body);
         appendNumber("course_accuracy_deg", 2, 1, body);
       }
@@ -142,7 +170,11 @@ final class WarmUpLoad implements AutoCloseable {
   }
 
   private void appendNumber(String name, double value, double maxNoise, StringBuilder body) {
-    body.append(",\"").append(name).append("\":").append(value + maxNoise * random.nextDouble());
+    // Formatting a double would cost more than the post's whole work for it.
+    long scaledValue = (long) (FRACTION_SCALE * (value + maxNoise * random.nextDouble()));
+    body.append(",\"").append(name).append("\":").append(scaledValue / FRACTION_SCALE);
+    int pointIndex = body.length();
+    body.append(FRACTION_SCALE + scaledValue % FRACTION_SCALE).setCharAt(pointIndex, '.');
   }
 
   private void sendRequest(Channel connection, String target, String remainder) {

@@ -43,9 +43,6 @@ import org.trackpicture.server.config.TransportKeys;
 public final class UdpTransport implements Network, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(UdpTransport.class);
 
-  /** An overloaded post must still send heartbeats, or its load would move on to the next post. */
-  private static final long MAX_RECEIVE_MILLIS = 30;
-
   private static final int MAX_PACKETS_PER_READ = 4096;
   private static final int RECEIVE_QUEUE_CAPACITY = 8192;
   private static final byte[] STALL_HEARTBEAT = {};
@@ -228,16 +225,16 @@ public final class UdpTransport implements Network, Closeable {
   }
 
   /**
-   * Passes the queued datagrams to {@code receiver} and runs the timers. If time runs out, each
-   * peer that was heard since the previous call is passed as a stall heartbeat, so that a post
+   * Passes the queued datagrams to {@code receiver} and runs the timers. After {@code sliceMillis},
+   * each peer that was heard since the previous call is passed as a stall heartbeat, so that a post
    * which cannot keep up does not suspect the peers whose datagrams wait in its own queue.
    */
-  public void receiveDatagrams(Receiver receiver) {
+  public void receiveDatagrams(long sliceMillis, Receiver receiver) {
     Set<BackupPaths.Path> heardPaths = new HashSet<>();
     for (int bearerIndex = 0; bearerIndex < Bearer.MAX_COUNT; bearerIndex++) {
       readSocket(bearerIndex, heardPaths);
     }
-    long deadlineMillis = clock.getMonotonicMillis() + MAX_RECEIVE_MILLIS;
+    long deadlineMillis = clock.getMonotonicMillis() + sliceMillis;
     while (hasBacklog() && clock.getMonotonicMillis() < deadlineMillis) {
       Received received = receiveQueue.removeFirst();
       receiver.onDatagram(received.path().peerId(), received.path().pair(), received.datagram());

@@ -13,9 +13,15 @@ class HeapSizerTest {
 
   @Test
   void youngGenerationGrowsWithThePicture() {
-    assertThat(HeapSizer.computeFreePercent(0, 64 << 20)).isEqualTo(50);
-    assertThat(HeapSizer.computeFreePercent(60_000, 192 << 20)).isEqualTo(25);
-    assertThat(HeapSizer.computeFreePercent(600_000, 614_400_000)).isEqualTo(50);
+    assertThat(HeapSizer.computeFreePercent(0, 64 << 20, 64 << 20)).isEqualTo(50);
+    assertThat(HeapSizer.computeFreePercent(60_000, 192 << 20, 192 << 20)).isEqualTo(25);
+    assertThat(HeapSizer.computeFreePercent(600_000, 614_400_000, 614_400_000)).isEqualTo(50);
+  }
+
+  @Test
+  void heapGrowsOnlyWhileTheYoungGenerationLacksSpace() {
+    assertThat(HeapSizer.computeFreePercent(60_000, 192 << 20, 224 << 20)).isEqualTo(18);
+    assertThat(HeapSizer.computeFreePercent(60_000, 192 << 20, 248 << 20)).isZero();
   }
 
   @Test

@@ -51,7 +51,9 @@ class SubmissionQueueTest {
     nowMillis += 1_001;
     CompletableFuture<List<Result>> last = queue.addRequests("radar", 3_400, List.of(REQUEST));
     assertOverloaded(expired, 3);
-    last.join();
+    assertThat(last).isNotDone();
+    nowMillis += 1_401;
+    queue.applyTimeout(SubmissionQueue.RESULT_TIMEOUT_MILLIS);
     assertOverloaded(last, 1);
     drainRequests();
     assertThat(deliveredRequests).isEmpty();
@@ -60,19 +62,30 @@ class SubmissionQueueTest {
   @Test
   void requestThatTheProtocolThreadHasTakenTimesOutAsUnknown() {
     CompletableFuture<List<Result>> results = queue.addRequests("radar", 3_400, List.of(REQUEST));
-    queue.drainRequests(1, (clientId, elapsedMillis, requests, onResults) -> {});
-    assertThat(results.join()).containsExactly(new Result.Unknown());
+    queue.drainRequests(
+        1,
+        SubmissionQueue.MAX_TOTAL_DELAY_MILLIS,
+        (clientId, elapsedMillis, requests, onResults) -> {});
+    nowMillis += 1_400;
+    queue.applyTimeout(SubmissionQueue.RESULT_TIMEOUT_MILLIS);
+    assertThat(results).isNotDone();
+    nowMillis++;
+    queue.applyTimeout(SubmissionQueue.RESULT_TIMEOUT_MILLIS);
+    assertThat(results).isCompletedWithValue(List.of(new Result.Unknown()));
   }
 
   @Test
   void starvedPostAnswersEarlyAndNeverDeliversWhatItHasRefused() {
     CompletableFuture<List<Result>> taken = addRequests(1);
-    queue.drainRequests(1, (clientId, elapsedMillis, requests, onResults) -> {});
+    queue.drainRequests(
+        1,
+        SubmissionQueue.MAX_TOTAL_DELAY_MILLIS,
+        (clientId, elapsedMillis, requests, onResults) -> {});
     CompletableFuture<List<Result>> queued = addRequests(1);
     nowMillis += 501;
     CompletableFuture<List<Result>> recent = addRequests(1);
 
-    queue.applyStarvedTimeout();
+    queue.applyTimeout(500);
     drainRequests();
 
     assertThat(taken).isCompletedWithValue(List.of(new Result.Unknown()));
@@ -88,7 +101,9 @@ class SubmissionQueueTest {
     CompletableFuture<List<Result>> recent = addRequests(1);
 
     queue.drainRequests(
-        0, (clientId, elapsedMillis, requests, onResults) -> deliveredRequests.addAll(requests));
+        0,
+        SubmissionQueue.MAX_TOTAL_DELAY_MILLIS,
+        (clientId, elapsedMillis, requests, onResults) -> deliveredRequests.addAll(requests));
 
     assertOverloaded(expired, 1);
     assertThat(recent).isNotDone();
@@ -110,13 +125,13 @@ class SubmissionQueueTest {
           onResults.accept(Collections.nCopies(requests.size(), SAVED));
         };
 
-    largeQueue.drainRequests(0, receiver);
+    largeQueue.drainRequests(0, SubmissionQueue.MAX_TOTAL_DELAY_MILLIS, receiver);
     assertThat(deliveredRequests).containsExactly(decision);
-    largeQueue.drainRequests(2_000, receiver);
+    largeQueue.drainRequests(2_000, SubmissionQueue.MAX_TOTAL_DELAY_MILLIS, receiver);
     assertThat(deliveredRequests).contains(other).hasSizeLessThan(3_000);
     for (int step = 0; step < 100; step++) {
       nowMillis += 20;
-      largeQueue.drainRequests(2_000, receiver);
+      largeQueue.drainRequests(2_000, SubmissionQueue.MAX_TOTAL_DELAY_MILLIS, receiver);
     }
     assertThat(large).isCompletedWithValue(Collections.nCopies(200_000, SAVED));
   }
@@ -128,6 +143,7 @@ class SubmissionQueueTest {
   private void drainRequests() {
     queue.drainRequests(
         100,
+        SubmissionQueue.MAX_TOTAL_DELAY_MILLIS,
         (clientId, elapsedMillis, requests, onResults) -> {
           deliveredRequests.addAll(requests);
           onResults.accept(Collections.nCopies(requests.size(), SAVED));
@@ -149,7 +165,9 @@ class SubmissionQueueTest {
     var unused = queue.addRequests("radar", 2_000, List.of(REQUEST));
     List<Long> elapsedTimes = new ArrayList<>();
     queue.drainRequests(
-        1, (clientId, elapsedMillis, requests, onResults) -> elapsedTimes.add(elapsedMillis));
+        1,
+        SubmissionQueue.MAX_TOTAL_DELAY_MILLIS,
+        (clientId, elapsedMillis, requests, onResults) -> elapsedTimes.add(elapsedMillis));
     assertThat(elapsedTimes).containsExactly(2_000L);
   }
 }

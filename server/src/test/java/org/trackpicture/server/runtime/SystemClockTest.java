@@ -8,7 +8,7 @@ class SystemClockTest {
   private long runningMillis = 7_000;
   private long uptimeMillis = 90_000;
   private final SystemClock clock =
-      new SystemClock(() -> runningMillis * 1_000_000, () -> uptimeMillis);
+      new SystemClock(() -> runningMillis * 1_000_000, () -> uptimeMillis, () -> 0);
 
   @Test
   void monotonicClockIncludesEachSuspend() {

@@ -150,6 +150,7 @@ final class TransportCluster implements Clock, Closeable {
       stepAction.run();
       for (Member member : members) {
         member.transport.receiveDatagrams(
+            30,
             (peerId, pair, datagram) ->
                 member.received.add(
                     peerId

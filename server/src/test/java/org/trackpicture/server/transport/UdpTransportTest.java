@@ -93,6 +93,7 @@ class UdpTransportTest {
     first.sendText(1, "b");
     cluster.members.get(2).sendText(1, "c");
     second.transport.receiveDatagrams(
+        30,
         (peerId, pair, datagram) -> {
           second.received.add(peerId + ":" + new String(datagram, StandardCharsets.UTF_8));
           cluster.nowMillis += 100;
