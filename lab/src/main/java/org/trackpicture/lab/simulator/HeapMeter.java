@@ -52,7 +52,7 @@ public final class HeapMeter {
     return (usedBytes - measureLiveBytes()) / BYTES_PER_MIB / postCount;
   }
 
-  private static long measureLiveBytes() {
+  static long measureLiveBytes() {
     ManagementFactory.getMemoryMXBean().gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
