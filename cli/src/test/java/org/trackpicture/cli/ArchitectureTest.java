@@ -99,7 +99,7 @@ class ArchitectureTest {
   }
 
   @Test
-  void wirePackageAddsOnlyReflectionAndProtocolBuffersOnArrays() {
+  void wirePackageAddsOnlyReflection() {
     classes()
         .that()
         .resideInAPackage(WIRE)
@@ -111,9 +111,7 @@ class ArchitectureTest {
                 "\\[*\\w+",
                 "(\\[+L)?org\\.(trackpicture\\.core\\.wire|jspecify\\.annotations)\\..*",
                 "(\\[+L)?java\\.(lang(\\.(annotation|invoke|reflect))?|nio(\\.charset)?)\\.[^.]*",
-                "java\\.util(\\.(function|stream))?\\.[^.]*",
-                "java\\.io\\.(ByteArrayOutputStream|(Unchecked)?IOException)",
-                "com\\.google\\.protobuf\\.[^.]*"))
+                "java\\.util(\\.(function|stream))?\\.[^.]*"))
         .check(CLASSES);
   }
 

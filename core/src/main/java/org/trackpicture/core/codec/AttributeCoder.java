@@ -1,5 +1,6 @@
 package org.trackpicture.core.codec;
 
+import org.trackpicture.core.wire.PackedCodec;
 import static org.trackpicture.core.codec.Quantizers.combineContexts;
 
 import java.util.ArrayList;
@@ -82,21 +83,21 @@ final class AttributeCoder {
     wholeQualityCoder =
         new RecordCoder<>(coder, sharedTextCoder, context + 1, Quality::writeTo, Quality::readFrom);
     decisionsCoder =
-        new RecordCoder<>(coder, labelCoder, context, Decisions::writeTo, Decisions::readFrom);
+        new RecordCoder<>(coder, labelCoder, context, PackedCodec::write, reader -> PackedCodec.read(reader, Decisions.class));
     conflictsCoder =
         new RecordCoder<>(
             coder,
             labelCoder,
             context + 1,
-            (conflicts, writer) -> writer.writeList(conflicts, Conflict::writeTo),
-            reader -> List.copyOf(reader.readList(Conflict::readFrom)));
+            (conflicts, writer) -> writer.writeList(conflicts, PackedCodec::write),
+            reader -> List.copyOf(reader.readList(input -> PackedCodec.read(input, Conflict.class))));
     alertsCoder =
         new RecordCoder<>(
             coder,
             labelCoder,
             context + 2,
-            (alerts, writer) -> writer.writeList(alerts, Alert::writeTo),
-            reader -> reader.readList(Alert::readFrom));
+            (alerts, writer) -> writer.writeList(alerts, PackedCodec::write),
+            reader -> reader.readList(input -> PackedCodec.read(input, Alert.class)));
     factsCoder = new FactsCoder(stream, labelCoder, sharedTextCoder, context + 3);
   }
 

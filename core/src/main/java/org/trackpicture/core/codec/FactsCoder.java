@@ -1,5 +1,6 @@
 package org.trackpicture.core.codec;
 
+import org.trackpicture.core.wire.PackedCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -65,7 +66,7 @@ final class FactsCoder {
     this.sharedTextCoder = sharedTextCoder;
     remainderCoder =
         new RecordCoder<>(
-            stream.coder, uniqueTextCoder, textContext, TrackFacts::writeTo, TrackFacts::readFrom);
+            stream.coder, uniqueTextCoder, textContext, PackedCodec::write, reader -> PackedCodec.read(reader, TrackFacts.class));
   }
 
   /**
@@ -108,7 +109,7 @@ final class FactsCoder {
               stream.precision.toMillis(time),
               context));
     }
-    return new StoredFacts(
+    return StoredFacts.of(
         codeRemainder(stored.facts(), previous.facts(), coded.decisions())
             .withSources(List.copyOf(sources)),
         time);

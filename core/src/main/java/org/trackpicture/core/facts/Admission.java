@@ -298,8 +298,6 @@ final class Admission {
       return stated;
     }
     Claim renewed = Claim.createClaim(Field.LABEL, latest.value(), droppedAtMillis + 1);
-    return stated.joinFacts(
-        TrackFacts.NONE.withSources(
-            List.of(new SourceFacts(Scope.ofSource(source), source, 0, List.of(renewed)))));
+    return stated.joinFacts(TrackFacts.ofSource(source, 0, List.of(renewed)));
   }
 }

@@ -1,5 +1,6 @@
 package org.trackpicture.core.facts;
 
+import org.trackpicture.core.wire.Interned;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.trackpicture.core.track.AlertKind;
  */
 public record Event(
     Key key,
-    List<String> sources,
+    List<@Interned String> sources,
     Receipts receipts,
     long untilMillis,
     boolean isExpired,
@@ -65,8 +66,14 @@ public record Event(
   }
 
   /** What an alert states. {@code validitySeconds} is 0 if it states none. */
-  public record Content(String cotType, String detail, int validitySeconds) {
+  public record Content(@Interned String cotType, String detail, int validitySeconds) {
     static final Content NONE = new Content("", "", 0);
+  }
+
+  public Event {
+    if (sources.isEmpty() || (key.type() == Type.ALERT && key.kind() == null)) {
+      throw new IllegalArgumentException("event " + key + " lacks a source or a kind");
+    }
   }
 
   public boolean isAlert() {

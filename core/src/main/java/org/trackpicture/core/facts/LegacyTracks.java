@@ -162,7 +162,7 @@ public final class LegacyTracks {
     return facts.equals(stored.facts())
         ? state
         : state.withAttributes(
-            state.attributes().withFacts(new StoredFacts(facts, stored.observationTime())));
+            state.attributes().withFacts(StoredFacts.of(facts, stored.observationTime())));
   }
 
   /** Makes the copy of a label lapse with the first report after {@code clusterTimeMillis}. */
@@ -187,7 +187,7 @@ public final class LegacyTracks {
         state
             .attributes()
             .withFacts(
-                new StoredFacts(
+                StoredFacts.of(
                     stored.facts().joinFacts(createLabelCopy(copy.value(), timeMillis)),
                     stored.observationTime())));
   }
@@ -254,7 +254,7 @@ public final class LegacyTracks {
     if ((flags & HAS_SOURCES) != 0) readSources(reader);
     if ((flags & HAS_CONFLICT) != 0)
       conflict = new Conflict(reader.readString(), readDescription(reader));
-    if ((flags & HAS_DECISIONS) != 0) decisions = Decisions.readFrom(reader);
+    if ((flags & HAS_DECISIONS) != 0) decisions = readDecisions(reader);
     if ((flags & HAS_QUALITY) != 0) quality = Quality.readFrom(reader);
     isWithdrawn = (flags & IS_WITHDRAWN) != 0;
     hasTimes = (flags & HAS_TIMES) != 0;
@@ -302,22 +302,35 @@ public final class LegacyTracks {
         (header & 0x80) == 0 ? null : reader.readString());
   }
 
+  private static Decisions readDecisions(ByteReader reader) {
+    return new Decisions(
+        reader.readNullable(input -> input.readEnum(Affiliation.values())),
+        readOrigin(reader),
+        reader.readNullable(ByteReader::readString),
+        readOrigin(reader),
+        readOrigin(reader));
+  }
+
+  private static Origin readOrigin(ByteReader reader) {
+    return new Origin(reader.readString(), reader.readSigned());
+  }
+
   private void readTimes(ByteReader reader) {
     BitSet flags = BitSet.valueOf(new long[] {reader.readUnsigned()});
     enteredAtMillis = flags.get(0) ? reader.readSigned() : 0;
     namedAtMillis = flags.get(1) ? reader.readSigned() : 0;
     isLabelNamed = flags.get(2);
     alertedAtMillis = flags.get(3) ? reader.readSigned() : 0;
-    drop = flags.get(4) ? Origin.readFrom(reader) : Origin.NONE;
-    withdrawal = flags.get(5) ? Origin.readFrom(reader) : Origin.NONE;
+    drop = flags.get(4) ? readOrigin(reader) : Origin.NONE;
+    withdrawal = flags.get(5) ? readOrigin(reader) : Origin.NONE;
     // Reports without a position, times of changes, further removals, operation ids, clock
     // corrections and further alerts follow.
-    if (flags.get(6)) reader.readList(Origin::readFrom);
+    if (flags.get(6)) reader.readList(LegacyTracks::readOrigin);
     skipNumbers(reader, flags.get(7) ? FIELDS.size() + 1 : 0);
-    if (flags.get(8)) reader.readList(Origin::readFrom);
+    if (flags.get(8)) reader.readList(LegacyTracks::readOrigin);
     skipNumbers(reader, flags.get(9) ? 2 * reader.readUnsignedInt() : 0);
     skipNumbers(reader, flags.get(10) ? 4 * reader.readUnsignedInt() : 0);
-    if (flags.get(11)) reader.readList(Origin::readFrom);
+    if (flags.get(11)) reader.readList(LegacyTracks::readOrigin);
   }
 
   private static void skipNumbers(ByteReader reader, int count) {

@@ -14,7 +14,6 @@ import org.trackpicture.core.facts.ShardRecord.Floors;
 import org.trackpicture.core.facts.ShardRecord.HiddenFacts;
 import org.trackpicture.core.facts.ShardRecord.Relocation;
 import org.trackpicture.core.facts.ShardRecord.Restatement;
-import org.trackpicture.core.facts.ShardRecord.Restatements;
 import org.trackpicture.core.facts.ShardRecord.StoredKey;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
@@ -84,11 +83,12 @@ public final class MemberState {
   }
 
   /** A standby has hidden facts of no more tracks than its owner, so it finds the same id. */
-  Restatements createRestatements(String trackId, List<Restatement> restatements) {
-    int idHash = hashId(trackId);
-    return findHiddenId(idHash).equals(trackId)
-        ? new Restatements("", idHash, restatements)
-        : new Restatements(trackId, 0, restatements);
+  Restatement shortenId(Restatement change) {
+    int idHash = hashId(change.trackId());
+    return !findHiddenId(idHash).equals(change.trackId())
+        ? change
+        : new Restatement(
+            "", idHash, change.sourceIndex(), change.fieldMask(), change.timeMillis(), change.isReport());
   }
 
   @Nullable Relocation getRelocation(String trackId) {
@@ -146,14 +146,14 @@ public final class MemberState {
   public void applyRecord(ShardRecord record, Function<String, @Nullable TrackState> findTrack) {
     if (record instanceof HiddenFacts hidden) {
       setHiddenFacts(hidden.trackId(), hidden.facts());
-    } else if (record instanceof Restatements change) {
+    } else if (record instanceof Restatement change) {
       TrackState version =
           findTrack.apply(
               change.trackId().isEmpty() ? findHiddenId(change.idHash()) : change.trackId());
       if (version != null) {
         setHiddenFacts(
             version.id(),
-            restateClaims(getHiddenFacts(version.id()), version, change.restatements()));
+            restateClaims(getHiddenFacts(version.id()), version, List.of(change)));
       }
     } else if (record instanceof Relocation relocation) {
       relocationsById.put(relocation.trackId(), relocation);
@@ -171,7 +171,8 @@ public final class MemberState {
   static StoredFacts restateClaims(
       @Nullable StoredFacts hidden, TrackState version, List<Restatement> restatements) {
     StoredFacts base = Objects.requireNonNullElse(hidden, version.attributes().facts());
-    List<SourceFacts> sources = new ArrayList<>(base.facts().sources());
+    TrackFacts facts = base.facts();
+    List<SourceFacts> sources = new ArrayList<>(facts.sources());
     for (Restatement part : restatements) {
       if (part.sourceIndex() < sources.size()) {
         sources.set(
@@ -181,7 +182,7 @@ public final class MemberState {
                 .restateClaims(part.fieldMask(), part.timeMillis(), part.isReport()));
       }
     }
-    return new StoredFacts(base.facts().withSources(List.copyOf(sources)), base.observationTime());
+    return StoredFacts.of(facts.withSources(List.copyOf(sources)), base.observationTime());
   }
 
   /** Ends the count of a relocation that {@code version} has made obsolete. */

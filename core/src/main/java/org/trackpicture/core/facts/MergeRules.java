@@ -29,7 +29,7 @@ final class MergeRules {
 
   /** Returns the refusal of a request that another track must take, or null. */
   static @Nullable Result checkRoute(Request request, @Nullable TrackState held) {
-    TrackFacts facts = held == null ? TrackFacts.NONE : held.attributes().facts().facts();
+    TrackFacts facts = held == null ? TrackFacts.NONE : held.attributes().facts().explicitFacts();
     String primaryId = MergedFacts.findPrimaryId(facts);
     if (primaryId != null) {
       return createRedirection(primaryId);

@@ -37,6 +37,12 @@ public record MergeState(
     SEPARATED
   }
 
+  public MergeState {
+    if (!aliasId.isEmpty() && aliasId.compareTo(primaryId) <= 0) {
+      throw new IllegalArgumentException("aliasId " + aliasId + " is not above " + primaryId);
+    }
+  }
+
   MergeState(
       String primaryId,
       long startedAtMillis,

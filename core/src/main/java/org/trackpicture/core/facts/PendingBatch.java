@@ -150,16 +150,19 @@ final class PendingBatch {
       addRecord(new HiddenFacts(version.id(), null));
       return;
     }
-    List<Restatement> restatements = findRestatements(implied.sources(), facts.sources());
+    List<Restatement> restatements =
+        findRestatements(version.id(), implied.sources(), facts.sources());
     StoredFacts restated = MemberState.restateClaims(logged, version, restatements);
-    addRecord(
-        facts.equals(MemberState.expandFacts(restated, version, precision))
-            ? memberState.createRestatements(version.id(), restatements)
-            : new HiddenFacts(version.id(), StoredFacts.fromFacts(facts, version)));
+    if (!restatements.isEmpty()
+        && facts.equals(MemberState.expandFacts(restated, version, precision))) {
+      restatements.forEach(change -> addRecord(memberState.shortenId(change)));
+    } else {
+      addRecord(new HiddenFacts(version.id(), StoredFacts.fromFacts(facts, version)));
+    }
   }
 
   private static List<Restatement> findRestatements(
-      List<SourceFacts> before, List<SourceFacts> after) {
+      String trackId, List<SourceFacts> before, List<SourceFacts> after) {
     List<Restatement> restatements = new ArrayList<>();
     for (int index = 0; index < Math.min(before.size(), after.size()); index++) {
       SourceFacts held = before.get(index);
@@ -168,13 +171,13 @@ final class PendingBatch {
       int restatedMask = 0;
       if (reportMillis != held.lastReportAtMillis()) {
         restatedMask = next.getFieldMask(reportMillis);
-        restatements.add(new Restatement(index, restatedMask, reportMillis, true));
+        restatements.add(new Restatement(trackId, 0, index, restatedMask, reportMillis, true));
       }
       for (Claim claim : next.claims()) {
         if ((restatedMask & claim.field().getBit()) == 0
             && !claim.equals(held.findClaim(claim.field()))) {
           int fieldMask = next.getFieldMask(claim.statedAtMillis());
-          restatements.add(new Restatement(index, fieldMask, claim.statedAtMillis(), false));
+          restatements.add(new Restatement(trackId, 0, index, fieldMask, claim.statedAtMillis(), false));
           restatedMask |= fieldMask;
         }
       }

@@ -42,10 +42,7 @@ public final class RequestFacts {
     if (request instanceof Request.Naming naming) {
       Claim claim =
           Claim.createClaim(Field.LABEL, naming.label(), naming.origin().decidedAtMillis());
-      return TrackFacts.NONE.withSources(
-          List.of(
-              new SourceFacts(
-                  Scope.ofSource(naming.source()), naming.source(), 0, List.of(claim))));
+      return TrackFacts.ofSource(naming.source(), 0, List.of(claim));
     }
     if (request instanceof Request.Amendment amendment) {
       return TrackFacts.NONE.withAmendments(
@@ -79,15 +76,9 @@ public final class RequestFacts {
             Claim.createClaim(field, value, isCached ? getCachedLabelMillis(report) : timeMillis));
       }
     }
-    return TrackFacts.NONE
-        .withPosition(createPosition(report, enteredAtMillis))
-        .withSources(
-            List.of(
-                new SourceFacts(
-                    Scope.ofSource(report.source()),
-                    report.source(),
-                    isAlert ? 0 : timeMillis,
-                    List.copyOf(claims))));
+    return TrackFacts.ofSource(
+            report.source().intern(), isAlert ? 0 : timeMillis, List.copyOf(claims))
+        .withPosition(createPosition(report, enteredAtMillis));
   }
 
   static Position createPosition(Request.Report report, long enteredAtMillis) {

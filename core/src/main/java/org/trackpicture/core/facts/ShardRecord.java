@@ -1,5 +1,6 @@
 package org.trackpicture.core.facts;
 
+import org.trackpicture.core.wire.OneOf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Observation;
@@ -10,6 +11,7 @@ import org.trackpicture.core.track.Result;
  * A part of a shard's log that only its owner and standbys hold. A batch applies its records after
  * its states. Those of a snapshot do not depend on any state.
  */
+@OneOf({ShardRecord.HiddenFacts.class, ShardRecord.Restatement.class, ShardRecord.Relocation.class, ShardRecord.StoredKey.class, ShardRecord.CollectedId.class, ShardRecord.Floors.class, ShardRecord.Effect.class})
 public sealed interface ShardRecord {
   /**
    * The facts of a track that differ from those that its version implies.
@@ -19,15 +21,14 @@ public sealed interface ShardRecord {
   record HiddenFacts(String trackId, @Nullable StoredFacts facts) implements ShardRecord {}
 
   /**
-   * A change of a track's facts that only raises times. It is never part of a snapshot.
+   * A call of {@link SourceFacts#restateClaims} for the source at {@code sourceIndex}. It is never
+   * part of a snapshot.
    *
    * @param trackId empty if {@code idHash} names the track among those that have hidden facts
    */
-  record Restatements(String trackId, int idHash, List<Restatement> restatements)
+  record Restatement(
+      String trackId, int idHash, int sourceIndex, int fieldMask, long timeMillis, boolean isReport)
       implements ShardRecord {}
-
-  /** The arguments of {@link SourceFacts#restateClaims} for the source at {@code sourceIndex}. */
-  record Restatement(int sourceIndex, int fieldMask, long timeMillis, boolean isReport) {}
 
   /**
    * Consecutive reports that agree with each other, but not with the position at {@code heldTime}.

@@ -1,5 +1,6 @@
 package org.trackpicture.core.facts;
 
+import org.trackpicture.core.wire.Interned;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,9 +13,15 @@ import org.trackpicture.core.track.Field;
  * @param lastReportAtMillis the time of its latest report other than an alert, or 0
  * @param claims in the order of their fields
  */
-public record SourceFacts(Scope scope, String source, long lastReportAtMillis, List<Claim> claims) {
+public record SourceFacts(Scope scope, @Interned String source, long lastReportAtMillis, List<Claim> claims) {
   static final Comparator<SourceFacts> KEY_ORDER =
       Comparator.comparing(SourceFacts::scope).thenComparing(SourceFacts::source);
+
+  public SourceFacts {
+    for (int index = 0; index < claims.size(); index++) {
+      claims.get(index).field().checkValue(claims.get(index).value());
+    }
+  }
 
   SourceFacts joinSource(SourceFacts other) {
     return new SourceFacts(
@@ -31,6 +38,11 @@ public record SourceFacts(Scope scope, String source, long lastReportAtMillis, L
       }
     }
     return null;
+  }
+
+  @Nullable Object findValue(Field field) {
+    Claim claim = findClaim(field);
+    return claim == null ? null : claim.value();
   }
 
   /** Returns the time of its latest report, name or alert. */

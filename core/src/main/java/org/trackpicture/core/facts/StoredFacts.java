@@ -1,5 +1,7 @@
 package org.trackpicture.core.facts;
 
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.wire.Interned;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,21 +22,54 @@ import org.trackpicture.core.wire.ByteWriter;
  * position, so they stay valid while the reporting source only repeats its last report elsewhere:
  * an ordinary update stores and sends no facts. Only the hidden facts of a tombstone hold one, if
  * it is later than that of the version.
+ *
+ * <p>Most tracks have only the facts of one report, which take one object here instead of nine.
+ *
+ * @param explicitFacts all facts except those of such a report
+ * @param stated what {@code source} has stated at {@code statedAtMillis} in that report, or null
  */
-public record StoredFacts(TrackFacts facts, long observationTime) {
+public record StoredFacts(
+    TrackFacts explicitFacts,
+    long observationTime,
+    @Interned String source,
+    @Nullable Description stated,
+    long statedAtMillis) {
+
+  /** Equal {@code facts} give equal results. */
+  public static StoredFacts of(TrackFacts facts, long observationTime) {
+    if (facts.sources().size() == 1 && facts.withSources(List.of()).equals(TrackFacts.NONE)) {
+      SourceFacts only = facts.sources().get(0);
+      long timeMillis = only.lastReportAtMillis();
+      Description stated = Description.fromValues(only::findValue);
+      if (only.scope().equals(Scope.OWN)
+          && Scope.ofSource(only.source()).equals(Scope.OWN)
+          && only.claims().equals(Claim.createClaims(stated, timeMillis))) {
+        return new StoredFacts(TrackFacts.NONE, observationTime, only.source(), stated, timeMillis);
+      }
+    }
+    return new StoredFacts(facts, observationTime, "", null, 0);
+  }
+
+  /** Returns all facts. For most tracks, it creates them. */
+  public TrackFacts facts() {
+    return stated == null
+        ? explicitFacts
+        : TrackFacts.ofSource(source, statedAtMillis, Claim.createClaims(stated, statedAtMillis));
+  }
+
+  /** Returns equal facts that refer to {@code values} if they hold an equal description. */
+  @SuppressWarnings("ReferenceEquality")
+  public StoredFacts shareValues(Description values) {
+    return values == stated || !values.equals(stated)
+        ? this
+        : new StoredFacts(explicitFacts, observationTime, source, values, statedAtMillis);
+  }
 
   /** Returns the facts of a live track that show {@code values} and precede every other fact. */
   public static StoredFacts fromUndatedValues(Description values, Decisions decisions) {
-    List<Claim> claims = new ArrayList<>();
-    for (Field field : Field.ALL) {
-      Object value = values.getValue(field);
-      if (value != null) {
-        claims.add(Claim.createClaim(field, value, 1));
-      }
-    }
-    List<SourceFacts> sources = List.of(new SourceFacts(Scope.OWN, "", 1, claims));
-    return new StoredFacts(
-        TrackFacts.NONE.withSources(sources).withAmendments(Amendments.fromDecisions(decisions)),
+    return of(
+        TrackFacts.ofSource("", 1, Claim.createClaims(values, 1))
+            .withAmendments(Amendments.fromDecisions(decisions)),
         0);
   }
 
@@ -43,11 +78,11 @@ public record StoredFacts(TrackFacts facts, long observationTime) {
     Position position = Objects.requireNonNull(facts.position());
     return version.observation().equals(position.observation())
         ? fromFacts(facts)
-        : new StoredFacts(facts, version.observation().time());
+        : of(facts, version.observation().time());
   }
 
   static StoredFacts fromFacts(TrackFacts facts) {
-    return new StoredFacts(
+    return of(
         facts.withPosition(null), Objects.requireNonNull(facts.position()).observation().time());
   }
 
@@ -58,6 +93,7 @@ public record StoredFacts(TrackFacts facts, long observationTime) {
    *     last stored one. Only an owner and its standbys know that.
    */
   TrackFacts expandFacts(TrackState version, Precision precision, boolean repeatsClaims) {
+    TrackFacts facts = facts();
     Attributes attributes = version.attributes();
     Observation observation = version.observation();
     SourceFacts reporter =
@@ -94,13 +130,20 @@ public record StoredFacts(TrackFacts facts, long observationTime) {
    * that {@link #expandFacts} does not imply.
    */
   boolean impliesReport(Request.Report report, ClusterSettings settings) {
+    long timeMillis = settings.precision().toMillis(report.observation().time());
+    if (stated != null && !report.quality().hasCachedLabel()) {
+      return 0 < statedAtMillis
+          && statedAtMillis < timeMillis
+          && source.equals(report.source())
+          && stated.equals(report.description());
+    }
+    TrackFacts facts = facts();
     SourceFacts reporter = facts.findSource(report.source());
     long droppedAtMillis = reporter == null ? 0 : facts.getDroppedAtMillis(reporter.scope());
     if (reporter == null
-        || hasDeferredDrop()
+        || (!facts.drops().isEmpty() && !facts.drops().stream().allMatch(facts::isInForce))
         || reporter.lastReportAtMillis() <= droppedAtMillis
-        || reporter.lastReportAtMillis()
-            >= settings.precision().toMillis(report.observation().time())) {
+        || reporter.lastReportAtMillis() >= timeMillis) {
       return false;
     }
     int fieldMask = report.description().getFieldMask();
@@ -124,22 +167,10 @@ public record StoredFacts(TrackFacts facts, long observationTime) {
         && (facts.sources().size() == 1 || haveOthersLapsed(reporter, settings));
   }
 
-  private boolean hasDeferredDrop() {
-    return !facts.drops().isEmpty() && !facts.drops().stream().allMatch(facts::isInForce);
-  }
-
   private boolean haveOthersLapsed(SourceFacts reporter, ClusterSettings settings) {
     long minActiveMillis = reporter.lastReportAtMillis() - settings.getSupportTimeoutMillis();
-    return facts.sources().stream()
+    return explicitFacts.sources().stream()
         .allMatch(other -> other.equals(reporter) || other.getLastActiveMillis() < minActiveMillis);
   }
 
-  public void writeTo(ByteWriter writer) {
-    facts.writeTo(writer.writeSigned(observationTime));
-  }
-
-  public static StoredFacts readFrom(ByteReader reader) {
-    long observationTime = reader.readSigned();
-    return new StoredFacts(TrackFacts.readFrom(reader), observationTime);
-  }
 }

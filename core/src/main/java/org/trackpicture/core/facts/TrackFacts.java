@@ -31,6 +31,11 @@ public record TrackFacts(
   /** The source of all manual entries, so that each operator can correct another's. */
   public static final String MANUAL_ENTRY = "manual entry";
 
+  static TrackFacts ofSource(String source, long lastReportAtMillis, List<Claim> claims) {
+    return NONE.withSources(
+        List.of(new SourceFacts(Scope.ofSource(source), source, lastReportAtMillis, claims)));
+  }
+
   /** Returns a lower bound of the facts behind {@code version}, whose view is that version's. */
   public static TrackFacts deriveFacts(TrackState version, ClusterSettings settings) {
     return version.attributes().facts().expandFacts(version, settings.precision(), false);
@@ -234,11 +239,4 @@ public record TrackFacts(
     return new TrackFacts(position, sources, amendments, drops, events, newMerges);
   }
 
-  public void writeTo(ByteWriter writer) {
-    new FactsFormat().writeFacts(this, writer);
-  }
-
-  public static TrackFacts readFrom(ByteReader reader) {
-    return new FactsFormat().readFacts(reader);
-  }
 }

@@ -41,7 +41,7 @@ public final class TrackVersions {
         new Attributes(
             view,
             position.quality().toStoredForm(),
-            position.source(),
+            position.source().intern(),
             before.facts(),
             before.lineage().withEnteredAt(position.enteredAtMillis()),
             before.isUnconfirmed() && !isMoved);

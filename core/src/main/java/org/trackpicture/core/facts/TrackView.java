@@ -102,21 +102,4 @@ public record TrackView(
         .orElse(Origin.NONE);
   }
 
-  public void writeTo(ByteWriter writer) {
-    values.writeTo(writer.writeBoolean(isLive).writeBoolean(isWithdrawn));
-    writer
-        .writeList(conflicts, Conflict::writeTo)
-        .writeNullable(decisions.equals(Decisions.NONE) ? null : decisions, Decisions::writeTo)
-        .writeList(alerts, Alert::writeTo);
-  }
-
-  public static TrackView readFrom(ByteReader reader) {
-    return new TrackView(
-        reader.readBoolean(),
-        reader.readBoolean(),
-        Description.readFrom(reader),
-        List.copyOf(reader.readList(Conflict::readFrom)),
-        Objects.requireNonNullElse(reader.readNullable(Decisions::readFrom), Decisions.NONE),
-        List.copyOf(reader.readList(Alert::readFrom)));
-  }
 }

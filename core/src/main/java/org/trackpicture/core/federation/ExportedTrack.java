@@ -44,23 +44,11 @@ record ExportedTrack(String id, Statement statement, @Nullable Position position
     if (position == null) {
       return;
     }
-    Observation next = position.observation();
-    Observation last = base.observation();
-    writer.writeSigned(next.time() - last.time());
-    writeDifference(next.latitude() - last.latitude(), writer);
-    writeDifference(next.longitude() - last.longitude(), writer);
-    writeDifference(next.altitude() - last.altitude(), writer);
-    writeDifference(next.speed() - last.speed(), writer);
-    writeDifference(next.course() - last.course(), writer);
+    position.observation().writeChange(base.observation(), writer);
     if (hasQuality) {
       position.quality().writeTo(writer);
       writer.writeSigned(position.enteredAtMillis()).writeBoolean(position.hasFix());
     }
-  }
-
-  /** A difference from or to {@link Observation#UNKNOWN} wraps around, as the reader's sum does. */
-  private static void writeDifference(int difference, ByteWriter writer) {
-    writer.writeSigned(difference);
   }
 
   static ExportedTrack readFrom(@Nullable ExportedTrack previous, ByteReader reader) {
@@ -74,15 +62,7 @@ record ExportedTrack(String id, Statement statement, @Nullable Position position
       return new ExportedTrack(id, statement, null);
     }
     Position base = getBasePosition(previous);
-    Observation last = base.observation();
-    Observation next =
-        new Observation(
-            last.time() + reader.readSigned(),
-            last.latitude() + (int) reader.readSigned(),
-            last.longitude() + (int) reader.readSigned(),
-            last.altitude() + (int) reader.readSigned(),
-            last.speed() + (int) reader.readSigned(),
-            last.course() + (int) reader.readSigned());
+    Observation next = base.observation().readChange(reader);
     return new ExportedTrack(
         id,
         statement,

@@ -19,16 +19,7 @@ import org.trackpicture.core.wire.ByteWriter;
 record DirectCopy(long senderNumber, int epoch, Forward forward) implements Message {
   /** Tells the radio which requests of its direct copy were refused, and so are not in doubt. */
   @SentAs(MessageType.DIRECT_REFUSAL)
-  record Refusal(long batchId, BitSet indexes) implements Message {
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeUnsigned(batchId).writeBytes(indexes.toByteArray());
-    }
-
-    static Refusal readFrom(ByteReader reader) {
-      return new Refusal(reader.readUnsigned(), BitSet.valueOf(reader.readBytes()));
-    }
-  }
+  record Refusal(long batchId, BitSet indexes) implements Message {}
 
   @Override
   public void writeTo(ByteWriter writer) {

@@ -1,5 +1,6 @@
 package org.trackpicture.core.ingress;
 
+import org.trackpicture.core.ownership.ShardRequests;
 import java.util.List;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
@@ -9,7 +10,7 @@ import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
 /**
- * The results of a {@link Forward}. Each {@code savedAtMillis} is relative to its base time.
+ * The results of a {@link Forward}. Between posts, each {@code savedAtMillis} is relative to its base time.
  *
  * @param answersRetry whether the requests were marked as possibly sequenced
  * @param refuserNumber the sender's incarnation number if any result is a refusal, otherwise 0
@@ -23,6 +24,13 @@ record ForwardAnswer(long batchId, boolean answersRetry, long refuserNumber, Lis
   private static final int HAS_REFUSER = 2;
   private static final int HAS_ONE_RESULT = 4;
   private static final int FLAG_BIT_COUNT = 3;
+
+  static ForwardAnswer create(
+      long batchId, ShardRequests requests, long incarnationNumber, List<Result> results) {
+    boolean hasRefusal = results.stream().anyMatch(Result.Refused.class::isInstance);
+    return new ForwardAnswer(
+        batchId, requests.mayBeSequenced(), hasRefusal ? incarnationNumber : 0, results);
+  }
 
   /** Returns {@code results} with {@code offsetMillis} added to each time of saving. */
   static List<Result> shiftTimes(List<Result> results, long offsetMillis) {

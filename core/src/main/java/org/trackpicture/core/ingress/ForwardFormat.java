@@ -19,7 +19,7 @@ final class ForwardFormat {
 
   /** Both ends remember the last report of up to {@code maxTrackCount} tracks. */
   ForwardFormat(int maxTrackCount) {
-    requestFormat = new RequestFormat(new ReportFormat(maxTrackCount));
+    requestFormat = new RequestFormat(maxTrackCount);
   }
 
   byte[] encodeForward(Forward forward, long nowMillis) {

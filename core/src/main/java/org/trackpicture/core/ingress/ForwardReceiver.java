@@ -1,5 +1,6 @@
 package org.trackpicture.core.ingress;
 
+import org.trackpicture.core.ownership.ShardRequests;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,6 @@ import org.trackpicture.core.track.Result;
 public final class ForwardReceiver {
   private final Clock clock;
   private final Messenger messenger;
-  private final LocalPost localPost;
   private final Membership membership;
   private final Ownership ownership;
   private final Ingress ingress;
@@ -29,13 +29,11 @@ public final class ForwardReceiver {
       Clock clock,
       ClusterSettings settings,
       Messenger messenger,
-      LocalPost localPost,
       Membership membership,
       Ownership ownership,
       Ingress ingress) {
     this.clock = clock;
     this.messenger = messenger;
-    this.localPost = localPost;
     this.membership = membership;
     directCopies = new DirectCopyReceiver(clock, settings, messenger, membership, ownership);
     this.ownership = ownership;
@@ -44,7 +42,8 @@ public final class ForwardReceiver {
 
   public void registerHandlers() {
     directCopies.registerHandler();
-    new ForwardSessions(clock, messenger, localPost).registerHandler(this::onForward);
+    ingress.setLocalOwner(this::submitToOwner);
+    new ForwardSessions(clock, messenger).registerHandler(this::onForward);
     messenger.subscribeToSessionResets(peerId -> resetCountsByPeer.merge(peerId, 1, Integer::sum));
   }
 
@@ -59,12 +58,10 @@ public final class ForwardReceiver {
           if (resetCount == resetCountsByPeer.getOrDefault(senderId, 0)) {
             messenger.sendToMember(
                 senderId,
-                new ForwardAnswer(
+                ForwardAnswer.create(
                     forward.batchId(),
-                    forward.requests().mayBeSequenced(),
-                    results.stream().anyMatch(Result.Refused.class::isInstance)
-                        ? membership.getLocalIncarnation().number()
-                        : 0,
+                    forward.requests(),
+                    membership.getLocalIncarnation().number(),
                     ForwardAnswer.shiftTimes(results, -forward.baseMillis())));
           }
         };
@@ -78,8 +75,14 @@ public final class ForwardReceiver {
               forward.requests().tag(),
               forward.requests().mayBeSequenced()),
           onResults);
-    } else if (!directCopies.tryAnswerRequests(forward.requests(), onResults)) {
-      ownership.submitRequests(forward.requests(), onResults);
+    } else {
+      submitToOwner(forward.requests(), onResults);
+    }
+  }
+
+  private void submitToOwner(ShardRequests requests, Consumer<List<Result>> onResults) {
+    if (!directCopies.tryAnswerRequests(requests, onResults)) {
+      ownership.submitRequests(requests, onResults);
     }
   }
 }

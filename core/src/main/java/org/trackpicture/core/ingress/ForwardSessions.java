@@ -31,17 +31,15 @@ final class ForwardSessions {
 
   private final Clock clock;
   private final Messenger messenger;
-  private final LocalPost localPost;
   private final Map<Integer, ForwardFormat> formatsByPeer = new HashMap<>();
 
-  ForwardSessions(Clock clock, Messenger messenger, LocalPost localPost) {
+  ForwardSessions(Clock clock, Messenger messenger) {
     this.clock = clock;
     this.messenger = messenger;
-    this.localPost = localPost;
     messenger.subscribeToSessionResets(formatsByPeer::remove);
   }
 
-  /** Queues {@code forward} for {@code targetId}, which can be this post, and returns its bytes. */
+  /** Queues {@code forward} for {@code targetId}, and returns its bytes. */
   int sendForward(int targetId, Forward forward, boolean isUrgent) {
     MessageType type = isUrgent ? MessageType.FORWARD_DECISIONS : MessageType.FORWARD;
     byte[] bytes = getFormat(targetId, type).encodeForward(forward, clock.getMonotonicMillis());
@@ -59,11 +57,9 @@ final class ForwardSessions {
     }
   }
 
-  /**
-   * Urgent requests overtake other requests, and local bytes cost nothing, so neither shares state.
-   */
+  /** Urgent requests overtake other requests, so they share no state. */
   private ForwardFormat getFormat(int peerId, MessageType type) {
-    return type == MessageType.FORWARD_DECISIONS || peerId == localPost.getPostId()
+    return type == MessageType.FORWARD_DECISIONS
         ? new ForwardFormat(1)
         : formatsByPeer.computeIfAbsent(
             peerId, unused -> new ForwardFormat(MAX_TRACKS_PER_SESSION));

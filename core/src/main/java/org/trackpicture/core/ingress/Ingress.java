@@ -1,5 +1,8 @@
 package org.trackpicture.core.ingress;
 
+import org.trackpicture.core.ownership.ShardRequests;
+import java.util.function.BiConsumer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -76,6 +79,11 @@ public final class Ingress {
   private final TrackLimitMonitor trackLimitMonitor = new TrackLimitMonitor();
   private final long[] lastRoutableMillis;
   private final Interval checkInterval = new Interval();
+
+  /** They wait for the next poll, by which the post shows what they have saved. */
+  private final ArrayDeque<ForwardAnswer> localAnswers = new ArrayDeque<>();
+
+  private BiConsumer<ShardRequests, Consumer<List<Result>>> localOwner = (requests, onResults) -> {};
   private long onPrimaryMillis;
   private long nextBatchId;
   private int pendingRequestCount;
@@ -99,13 +107,18 @@ public final class Ingress {
     this.view = view;
     router = new Router(clock, settings, links, messenger, localPost, view);
     admission = new Admission(links, view);
-    sessions = new ForwardSessions(clock, messenger, localPost);
+    sessions = new ForwardSessions(clock, messenger);
     lastRoutableMillis = new long[settings.getShardCount()];
     Arrays.fill(lastRoutableMillis, clock.getMonotonicMillis());
     messenger.registerHandler(MessageType.FORWARD_ANSWER, ForwardAnswer::readFrom, this::onAnswer);
     messenger.registerHandler(
-        MessageType.DIRECT_REFUSAL, DirectCopy.Refusal::readFrom, this::onDirectRefusal);
+        DirectCopy.Refusal.class, this::onDirectRefusal);
     messenger.subscribeToSessionResets(this::onSessionReset);
+  }
+
+  /** {@code localOwner} takes the requests of this post's shards, which are never encoded. */
+  void setLocalOwner(BiConsumer<ShardRequests, Consumer<List<Result>>> localOwner) {
+    this.localOwner = localOwner;
   }
 
   private void onDirectRefusal(int senderId, DirectCopy.Refusal refusal) {
@@ -230,6 +243,9 @@ public final class Ingress {
   public void runDueTasks() {
     long nowMillis = clock.getMonotonicMillis();
     admission.addCredit(nowMillis);
+    while (!localAnswers.isEmpty()) {
+      onAnswer(localPost.getPostId(), localAnswers.remove());
+    }
     if (checkInterval.isDue(nowMillis, TimeBase.REFRESH_INTERVAL_MILLIS) || routesChanged) {
       routesChanged = false;
       recordRoutableShards(nowMillis);
@@ -328,7 +344,10 @@ public final class Ingress {
       batch.blockedAtMillis = Long.MAX_VALUE;
       unsentBatches.remove(batch);
       batch.route = route;
-
+      if (!isRemote) {
+        submitLocally(batch.id, batch.openCopy(route.target()));
+        return;
+      }
       if (route.proxy()) {
         router.sendDirectCopy(batch, targetId);
       }
@@ -337,12 +356,16 @@ public final class Ingress {
       Forward forward =
           new Forward(
               batch.id, batch.baseMillis, proxyTimeoutMillis, batch.openCopy(route.target()));
-      int byteCount = sessions.sendForward(targetId, forward, batch.isUrgent());
-      if (isRemote) {
-        fairOrder.onServed(batch.rank);
-        admission.consumeCredit(targetId, byteCount);
-      }
+      fairOrder.onServed(batch.rank);
+      admission.consumeCredit(targetId, sessions.sendForward(targetId, forward, batch.isUrgent()));
     }
+  }
+
+  private void submitLocally(long batchId, ShardRequests requests) {
+    long number = localPost.getIncarnation().number();
+    localOwner.accept(
+        requests,
+        results -> localAnswers.add(ForwardAnswer.create(batchId, requests, number, results)));
   }
 
   private void onAnswer(int senderId, ForwardAnswer answer) {
@@ -365,7 +388,8 @@ public final class Ingress {
     }
     boolean isFinalFromRelay = route != null && isNewestCopy && route.proxy();
     if (isFinalFromRelay || !results.stream().allMatch(Ingress::isRetryable)) {
-      finishBatch(batch, ForwardAnswer.shiftTimes(results, batch.baseMillis));
+      boolean isLocal = senderId == localPost.getPostId();
+      finishBatch(batch, isLocal ? results : ForwardAnswer.shiftTimes(results, batch.baseMillis));
     } else if (isNewestCopy) {
       batch.refusal = results.get(0) instanceof Result.Refused refused ? refused : null;
       batch.nextSendMillis = clock.getMonotonicMillis() + RETRY_DELAY_MILLIS;

@@ -1,164 +1,164 @@
 package org.trackpicture.core.ingress;
 
-import java.util.List;
-import java.util.Set;
-import org.trackpicture.core.facts.TrackFacts;
-import org.trackpicture.core.track.Affiliation;
-import org.trackpicture.core.track.AlertKind;
-import org.trackpicture.core.track.Origin;
-import org.trackpicture.core.track.Receipt;
+import org.trackpicture.core.wire.PackedCodec;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.track.MutableObservation;
+import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Receipt;
+import org.trackpicture.core.track.Request.Report;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 
-/** The wire form of a request. */
+/**
+ * Codes a report as its difference from the last one of its track, or for a new track from the last
+ * one of any track. The writer assigns each track a slot. Other requests have their packed form. An
+ * instance either writes or reads.
+ */
 final class RequestFormat {
-  // The first byte of every request except a report.
-  private static final int NAMING = ReportFormat.HEADER_LIMIT;
-  private static final int WITHDRAWAL = NAMING + 1;
-  private static final int AMENDMENT = NAMING + 2;
-  private static final int DROP = NAMING + 3;
-  private static final int RESTORATION = NAMING + 4;
-  private static final int MANUAL_ENTRY = NAMING + 5;
-  private static final int FACTS = NAMING + 6;
-  private static final int MERGE = NAMING + 7;
-  private static final int MERGE_STEP = NAMING + 8;
+  private static final int HAS_TRACK_ID = 1;
+  private static final int HAS_SOURCE = 2;
+  private static final int HAS_DESCRIPTION = 4;
+  private static final int HAS_QUALITY = 8;
+  private static final int HAS_OFFSET = 16;
+  private static final int HAS_RECEIPT = 32;
+  private static final int IS_NO_REPORT = 64;
 
-  private final ReportFormat reportFormat;
+  /** A slot is reused after this time, so that memory follows the number of active tracks. */
+  private static final long IDLE_TIMEOUT_MILLIS = 60_000;
 
-  RequestFormat(ReportFormat reportFormat) {
-    this.reportFormat = reportFormat;
-  }
+  /** The number of slots among which a new track looks for an idle one. */
+  private static final int PROBE_COUNT = 8;
 
-  void writeRequest(Request request, long nowMillis, ByteWriter writer) {
-    if (request instanceof Request.Report report) {
-      reportFormat.writeReport(report, nowMillis, writer);
-    } else if (request instanceof Request.Naming naming) {
-      writeDecision(naming, writer.writeByte(NAMING));
-      writer.writeString(naming.label());
-    } else if (request instanceof Request.ManualEntry entry) {
-      writeTiming(entry, writer.writeByte(MANUAL_ENTRY));
-      reportFormat.writeReport(entry.report(), nowMillis, writer);
-    } else if (request instanceof Request.Withdrawal withdrawal) {
-      writer
-          .writeByte(WITHDRAWAL)
-          .writeString(withdrawal.trackId())
-          .writeString(withdrawal.source())
-          .writeSigned(withdrawal.timeMillis())
-          .writeEnum(withdrawal.effect())
-          .writeNullable(withdrawal.alertKind(), (kind, output) -> output.writeEnum(kind));
-      withdrawal.receipt().writeTo(writer);
-      writer.writeString(withdrawal.exclusiveSource());
-    } else if (request instanceof Request.Amendment amendment) {
-      writeDecision(amendment, writer.writeByte(AMENDMENT));
-      writer
-          .writeBoolean(amendment.setsAffiliation())
-          .writeNullable(amendment.affiliation(), (value, output) -> output.writeEnum(value))
-          .writeBoolean(amendment.setsLabel())
-          .writeNullable(amendment.label(), (value, output) -> output.writeString(value));
-    } else if (request instanceof Request.Drop drop) {
-      writeDecision(drop, writer.writeByte(DROP));
-      writer.writeList(
-          drop.shownAlerts().stream().sorted().toList(), (kind, output) -> output.writeEnum(kind));
-    } else if (request instanceof Request.Facts submitted) {
-      submitted.facts().writeTo(writer.writeByte(FACTS).writeString(submitted.trackId()));
-      writer.writeBoolean(submitted.canBeEcho());
-    } else if (request instanceof Request.Merge merge) {
-      writeDecision(merge, writer.writeByte(MERGE));
-      merge.aliasFacts().writeTo(writer.writeString(merge.otherId()));
-    } else if (request instanceof Request.MergeStep step) {
-      TrackFacts.NONE
-          .withMerges(List.of(step.merge()))
-          .writeTo(writer.writeByte(MERGE_STEP).writeString(step.trackId()));
-      step.facts().writeTo(writer);
-    } else {
-      Request.Restoration restoration = (Request.Restoration) request;
-      restoration.state().writeTo(writer.writeByte(RESTORATION));
-      writer
-          .writeBoolean(restoration.isSpurious())
-          .writeNullable(restoration.facts(), TrackFacts::writeTo);
+  private static final Report NO_REPORT =
+      new Report("", new Observation(0, 0, 0, 0, 0, 0), "", Description.NONE, Quality.NONE);
+
+  private static final class Slot extends MutableObservation {
+    private final int index;
+
+    /** The track's last report, except for the observation and the offset. */
+    private Report report = NO_REPORT;
+
+    private long writtenMillis;
+
+    Slot(int index) {
+      this.index = index;
     }
   }
 
-  private static void writeDecision(Request.Dated request, ByteWriter writer) {
-    writeTiming(request, writer.writeString(request.trackId()));
+  private final int maxSlotCount;
+  private final List<Slot> slots = new ArrayList<>();
+
+  /** Only the writer fills it. */
+  private final Map<String, Slot> slotsByTrackId = new HashMap<>();
+
+  private int probedIndex;
+  private Report previous = NO_REPORT;
+
+  RequestFormat(int maxSlotCount) {
+    this.maxSlotCount = maxSlotCount;
   }
 
-  private static void writeTiming(Request.Dated request, ByteWriter writer) {
-    request.origin().writeTo(writer.writeUnsigned(request.operationId()));
-    writer.writeUnsigned(request.uncertaintyMillis());
+  void writeRequest(Request request, long nowMillis, ByteWriter writer) {
+    if (!(request instanceof Report report)) {
+      new PackedCodec().writeValue(request, Request.class, writer.writeByte(IS_NO_REPORT));
+      return;
+    }
+    Slot held = slotsByTrackId.get(report.trackId());
+    Slot slot = held == null ? allocateSlot(report.trackId(), nowMillis) : held;
+    Report base = held == null ? previous : slot.report;
+    int header =
+        (held == null ? HAS_TRACK_ID : 0)
+            | (report.source().equals(base.source()) ? 0 : HAS_SOURCE)
+            | (report.description().equals(base.description()) ? 0 : HAS_DESCRIPTION)
+            | (report.quality().equals(base.quality()) ? 0 : HAS_QUALITY)
+            | (report.offsetMillis() == 0 ? 0 : HAS_OFFSET)
+            | (report.receipt().equals(base.receipt()) ? 0 : HAS_RECEIPT);
+    writer.writeByte(header).writeUnsigned(slot.index);
+    if ((header & HAS_TRACK_ID) != 0) {
+      writer.writeString(report.trackId());
+    }
+    report.observation().writeChange(held == null ? base.observation() : slot.getObservation(), writer);
+    if ((header & HAS_SOURCE) != 0) {
+      writer.writeString(report.source());
+    }
+    if ((header & HAS_DESCRIPTION) != 0) {
+      report.description().writeTo(writer);
+    }
+    if ((header & HAS_QUALITY) != 0) {
+      report.quality().writeTo(writer);
+    }
+    if ((header & HAS_OFFSET) != 0) {
+      writer.writeByte(report.offsetMillis());
+    }
+    if ((header & HAS_RECEIPT) != 0) {
+      PackedCodec.write(report.receipt(), writer);
+    }
+    slot.writtenMillis = nowMillis;
+    storeReport(slot, report, header);
   }
 
   Request readRequest(ByteReader reader) {
     int header = reader.readByte();
-    if (header < NAMING) {
-      return reportFormat.readReport(header, reader);
+    if (header >= IS_NO_REPORT) {
+      return new PackedCodec().readValue(reader, Request.class);
     }
-    return switch (header) {
-      case NAMING ->
-          new Request.Naming(
-              reader.readString(),
-              reader.readUnsigned(),
-              Origin.readFrom(reader),
-              reader.readUnsigned(),
-              reader.readString());
-      case MANUAL_ENTRY ->
-          new Request.ManualEntry(
-              reader.readUnsigned(),
-              Origin.readFrom(reader),
-              reader.readUnsigned(),
-              reportFormat.readReport(reader.readByte(), reader));
-      case WITHDRAWAL ->
-          new Request.Withdrawal(
-              reader.readString(),
-              reader.readString(),
-              reader.readSigned(),
-              reader.readEnum(Request.Withdrawal.Effect.values()),
-              reader.readNullable(input -> input.readEnum(AlertKind.values())),
-              Receipt.readFrom(reader),
-              reader.readString());
-      case AMENDMENT ->
-          new Request.Amendment(
-              reader.readString(),
-              reader.readUnsigned(),
-              Origin.readFrom(reader),
-              reader.readUnsigned(),
-              reader.readBoolean(),
-              reader.readNullable(input -> input.readEnum(Affiliation.values())),
-              reader.readBoolean(),
-              reader.readNullable(ByteReader::readString));
-      case DROP ->
-          new Request.Drop(
-              reader.readString(),
-              reader.readUnsigned(),
-              Origin.readFrom(reader),
-              reader.readUnsigned(),
-              Set.copyOf(reader.readList(input -> input.readEnum(AlertKind.values()))));
-      case RESTORATION ->
-          new Request.Restoration(
-              TrackState.readFrom(reader),
-              reader.readBoolean(),
-              reader.readNullable(TrackFacts::readFrom));
-      case FACTS ->
-          new Request.Facts(reader.readString(), TrackFacts.readFrom(reader), reader.readBoolean());
-      case MERGE ->
-          new Request.Merge(
-              reader.readString(),
-              reader.readUnsigned(),
-              Origin.readFrom(reader),
-              reader.readUnsigned(),
-              reader.readString(),
-              TrackFacts.readFrom(reader));
-      case MERGE_STEP ->
-          new Request.MergeStep(
-              reader.readString(),
-              TrackFacts.readFrom(reader).merges().stream()
-                  .findFirst()
-                  .orElseThrow(() -> new MalformedDataException("a step has no merge")),
-              TrackFacts.readFrom(reader));
-      default -> throw new MalformedDataException("header " + header + " is no kind of request");
-    };
+    boolean hasTrackId = (header & HAS_TRACK_ID) != 0;
+    int slotIndex = reader.readUnsignedInt();
+    int slotLimit = Math.min(maxSlotCount, slots.size() + (hasTrackId ? 1 : 0));
+    if (slotIndex >= slotLimit) {
+      throw new MalformedDataException("slot " + slotIndex + " is not below " + slotLimit);
+    }
+    Slot slot = getSlot(slotIndex);
+    Report base = hasTrackId ? previous : slot.report;
+    Report report =
+        new Report(
+            hasTrackId ? reader.readString() : base.trackId(),
+            (hasTrackId ? base.observation() : slot.getObservation()).readChange(reader),
+            (header & HAS_SOURCE) != 0 ? reader.readString().intern() : base.source(),
+            (header & HAS_DESCRIPTION) != 0 ? Description.readFrom(reader) : base.description(),
+            (header & HAS_QUALITY) != 0 ? Quality.readFrom(reader).getSharedInstance() : base.quality(),
+            (header & HAS_OFFSET) != 0 ? reader.readByte() : 0,
+            (header & HAS_RECEIPT) != 0 ? PackedCodec.read(reader, Receipt.class) : base.receipt());
+    storeReport(slot, report, header);
+    return report;
+  }
+
+  private Slot getSlot(int index) {
+    if (index == slots.size()) {
+      slots.add(new Slot(index));
+    }
+    return slots.get(index);
+  }
+
+  private Slot allocateSlot(String trackId, long nowMillis) {
+    int index = slots.size();
+    for (int count = Math.min(PROBE_COUNT, index); count > 0 && index == slots.size(); count--) {
+      probedIndex = (probedIndex + 1) % slots.size();
+      if (nowMillis - slots.get(probedIndex).writtenMillis > IDLE_TIMEOUT_MILLIS) {
+        index = probedIndex;
+      }
+    }
+    Slot slot = getSlot(index == maxSlotCount ? probedIndex : index);
+    slotsByTrackId.remove(slot.report.trackId(), slot);
+    slotsByTrackId.put(trackId, slot);
+    return slot;
+  }
+
+  /** A move keeps the slot's report, so that it leaves no object for the collector to promote. */
+  private void storeReport(Slot slot, Report report, int header) {
+    previous = report;
+    slot.setObservation(report.observation());
+    if ((header & ~HAS_OFFSET) != 0) {
+      slot.report = report;
+    }
   }
 }

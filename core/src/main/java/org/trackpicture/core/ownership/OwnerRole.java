@@ -255,6 +255,7 @@ final class OwnerRole {
 
   /** Fills {@code results}, and returns whether they must wait until the log is saved. */
   private boolean decideResults(ShardRequests submitted, List<Result> results) {
+    storedLog.getLog().prefetchTracks(submitted.requests());
     // An update is attributed to the tags of its batch, so a copy of it must not join that
     // batch.
     if (submitted.requests().stream().anyMatch(sequencer::repeatsChange)) {

@@ -1,5 +1,7 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.track.StateCopies;
+import java.util.BitSet;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,7 +27,10 @@ final class RecentUpdates {
 
   private static final class Entry {
     private final LogBatch batch;
-    private final List<TrackState> replacedStates;
+
+    /** The indexes of the states that keep the observation of their predecessor. */
+    private final BitSet unmovedIndexes = new BitSet();
+
     private final List<Integer> tags;
     private final long addedAtMillis;
     private long savedAtMillis;
@@ -33,9 +38,17 @@ final class RecentUpdates {
     private Entry(
         LogBatch batch, List<TrackState> replacedStates, List<Integer> tags, long addedAtMillis) {
       this.tags = tags;
-      this.batch = batch;
-      this.replacedStates = replacedStates;
+      this.batch =
+          new LogBatch(batch.index(), 0, new StateCopies(batch.states()), batch.records(), List.of());
       this.addedAtMillis = addedAtMillis;
+      StateChanges.forEachChange(
+          batch.states(),
+          replacedStates,
+          (index, state, previous) -> {
+            if (previous != null && previous.observation().equals(state.observation())) {
+              unmovedIndexes.set(index);
+            }
+          });
     }
   }
 
@@ -88,17 +101,10 @@ final class RecentUpdates {
       }
       Set<ShardRecord> records = new HashSet<>(entry.batch.records());
       boolean hasEffects = records.stream().anyMatch(ShardRecord.Effect.class::isInstance);
-      Map<String, List<TrackState>> replacedStatesByTrack =
-          entry.replacedStates.stream().collect(Collectors.groupingBy(TrackState::id));
-      for (TrackState state : entry.batch.states()) {
-        boolean isMove =
-            replacedStatesByTrack.getOrDefault(state.id(), List.of()).stream()
-                .noneMatch(
-                    earlier ->
-                        earlier.version() < state.version()
-                            && earlier.observation().equals(state.observation()));
+      for (int index = 0; index < entry.batch.states().size(); index++) {
+        TrackState state = entry.batch.states().get(index);
         for (Request request : requestsByTrack.getOrDefault(state.id(), List.of())) {
-          if ((isMove
+          if ((!entry.unmovedIndexes.get(index)
                   && request instanceof Request.Report report
                   && !report.isAlert()
                   && RequestHashes.hasPositionOf(state, report, precision))

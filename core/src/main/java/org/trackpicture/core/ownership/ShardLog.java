@@ -1,5 +1,12 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Request;
+import java.util.function.UnaryOperator;
+import java.util.Iterator;
+import java.util.AbstractCollection;
+import org.trackpicture.core.track.StateCopies;
+import org.trackpicture.core.track.MutableState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,11 +32,15 @@ public final class ShardLog {
   private static final Comparator<TrackState> SEQUENCE_ORDER =
       Comparator.comparingInt(TrackState::epoch).thenComparingLong(TrackState::version);
 
-  private final Map<String, TrackState> tracks = new LinkedHashMap<>();
+  private final Map<String, MutableState> tracks = new LinkedHashMap<>();
   private final MemberState memberState = new MemberState();
   private final Map<String, Integer> trackCountsBySource = new HashMap<>();
   private long index;
   private long versionFloor;
+
+  /** Receives the prefetched values, so that the compiler keeps the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
 
   static ShardLog fromSnapshot(LogBatch snapshot) {
     ShardLog log = new ShardLog();
@@ -50,11 +61,41 @@ public final class ShardLog {
   }
 
   public @Nullable TrackState getTrack(String trackId) {
-    return tracks.get(trackId);
+    MutableState entry = tracks.get(trackId);
+    return entry == null ? null : entry.getState();
   }
 
+  /** Returns a view, which creates each state when it is read. */
   public Collection<TrackState> getTracks() {
-    return tracks.values();
+    return new AbstractCollection<>() {
+      @Override
+      public Iterator<TrackState> iterator() {
+        return tracks.values().stream().map(MutableState::getState).iterator();
+      }
+
+      @Override
+      public int size() {
+        return tracks.size();
+      }
+    };
+  }
+
+  /**
+   * Loads what the sequencing of {@code requests} reads. The cache misses of a short loop overlap,
+   * whereas those of one request would come one after another.
+   */
+  void prefetchTracks(List<Request> requests) {
+    @Nullable MutableState[] entries = new MutableState[requests.size()];
+    for (int index = 0; index < entries.length; index++) {
+      entries[index] = tracks.get(requests.get(index).trackId());
+    }
+    for (MutableState entry : entries) {
+      if (entry != null) {
+        Attributes attributes = entry.getAttributes();
+        Description stated = attributes.facts().stated();
+        prefetchSum += attributes.label().length() + (stated == null ? 0 : stated.getFieldMask());
+      }
+    }
   }
 
   /**
@@ -67,7 +108,7 @@ public final class ShardLog {
 
   LogBatch createSnapshot() {
     return new LogBatch(
-        index, versionFloor, List.copyOf(tracks.values()), memberState.createSnapshot(), List.of());
+        index, versionFloor, new StateCopies(getTracks()), memberState.createSnapshot(), List.of());
   }
 
   public void appendState(TrackState state) {
@@ -76,11 +117,14 @@ public final class ShardLog {
   }
 
   /** Returns the state that {@code state} replaces. */
-  @SuppressWarnings("ReferenceEquality")
   private @Nullable TrackState putTrack(TrackState state) {
-    TrackState previous = tracks.put(state.id(), state);
+    MutableState entry = tracks.get(state.id());
+    TrackState previous = entry == null ? null : entry.getState();
     memberState.onVersion(state);
-    if (previous == null || previous.attributes() != state.attributes()) {
+    if (entry == null) {
+      tracks.put(state.id(), new MutableState(state));
+    }
+    if (entry == null || entry.setState(state)) {
       addTrackCount(previous, -1);
       addTrackCount(state, 1);
     }
@@ -88,7 +132,8 @@ public final class ShardLog {
   }
 
   private void removeTrack(String trackId) {
-    addTrackCount(tracks.remove(trackId), -1);
+    addTrackCount(getTrack(trackId), -1);
+    tracks.remove(trackId);
     memberState.removeTrack(trackId);
   }
 
@@ -122,7 +167,7 @@ public final class ShardLog {
         replacedStates.add(replaced);
       }
     }
-    batch.records().forEach(record -> memberState.applyRecord(record, tracks::get));
+    batch.records().forEach(record -> memberState.applyRecord(record, this::getTrack));
     index = batch.index();
     versionFloor = batch.versionFloor();
     return replacedStates;
@@ -135,13 +180,13 @@ public final class ShardLog {
   void mergeSnapshot(LogBatch other, Predicate<TrackState> isExpired) {
     memberState.mergeTables(
         other.records(),
-        Integer.compare(getNewestEpoch(other.states()), getNewestEpoch(tracks.values())));
+        Integer.compare(getNewestEpoch(other.states()), getNewestEpoch(getTracks())));
     MemberState otherState = new MemberState();
     other.records().stream()
         .filter(ShardRecord.HiddenFacts.class::isInstance)
         .forEach(record -> otherState.applyRecord(record, id -> null));
     for (TrackState state : other.states()) {
-      TrackState held = tracks.get(state.id());
+      TrackState held = getTrack(state.id());
       int order = held == null ? 1 : SEQUENCE_ORDER.compare(state, held);
       boolean isLater = order > 0 || (order == 0 && other.index() > index);
       if (held != null || !isExpired.test(state)) {
@@ -155,6 +200,10 @@ public final class ShardLog {
     versionFloor = Math.max(versionFloor, other.versionFloor());
   }
 
+  private void replaceTracks(UnaryOperator<TrackState> replaceState) {
+    tracks.values().forEach(entry -> entry.setState(replaceState.apply(entry.getState())));
+  }
+
   private static int getNewestEpoch(Collection<TrackState> states) {
     return states.stream().mapToInt(TrackState::epoch).max().orElse(0);
   }
@@ -164,8 +213,8 @@ public final class ShardLog {
    * expired track whose later states and tombstone every other post has collected.
    */
   void dropExpiredTracks(Predicate<TrackState> isExpired, long clusterTimeMillis) {
-    tracks.replaceAll(
-        (id, state) ->
+    replaceTracks(
+        state ->
             state.dropped() || !isExpired.test(state)
                 ? state
                 : state.withContents(
@@ -184,15 +233,15 @@ public final class ShardLog {
       return false;
     }
     boolean isForced = grant.reason() == Grant.Reason.FORCED_RECOVERY;
-    tracks.replaceAll(
-        (id, state) -> {
+    replaceTracks(
+        state -> {
           Attributes attributes =
               LegacyTracks.dateState(state, settings, clusterTimeMillis).attributes();
           if (!attributes.equals(state.attributes())) {
-            memberState.removeTrack(id);
+            memberState.removeTrack(state.id());
           }
           return new TrackState(
-              id,
+              state.id(),
               Generations.moveToGeneration(state.version(), generation),
               grant.epoch(),
               grant.owner().postId(),

@@ -20,26 +20,40 @@ public final class StateChanges {
     @Nullable TrackState findPredecessor(String trackId, long version, int epoch);
   }
 
+  interface ChangeHandler {
+    void handleChange(int index, TrackState state, @Nullable TrackState previous);
+  }
+
   private StateChanges() {}
 
   /** {@code replacedStates} has the predecessor of each state that has one, in the same order. */
+  static void forEachChange(
+      List<TrackState> states, List<TrackState> replacedStates, ChangeHandler handler) {
+    for (int index = 0, replacedIndex = 0; index < states.size(); index++) {
+      TrackState state = states.get(index);
+      TrackState next = replacedIndex < replacedStates.size() ? replacedStates.get(replacedIndex) : null;
+      boolean isPrevious =
+          next != null && next.id().equals(state.id()) && next.version() < state.version();
+      handler.handleChange(index, state, isPrevious ? next : null);
+      replacedIndex += isPrevious ? 1 : 0;
+    }
+  }
+
   static void writeStates(
       List<TrackState> states, List<TrackState> replacedStates, ByteWriter writer) {
     writer.writeUnsigned(states.size());
-    int replacedIndex = 0;
-    for (TrackState state : states) {
-      boolean isMove =
-          replacedIndex < replacedStates.size()
-              && replacedStates.get(replacedIndex).id().equals(state.id())
-              && state.isMoveFrom(replacedStates.get(replacedIndex++));
-      writer.writeBoolean(isMove);
-      if (isMove) {
-        writer.writeString(state.id()).writeUnsigned(state.version()).writeUnsigned(state.epoch());
-        state.observation().writeTo(writer);
-      } else {
-        state.writeTo(writer);
-      }
-    }
+    forEachChange(
+        states,
+        replacedStates,
+        (index, state, previous) -> {
+          if (previous != null && state.isMoveFrom(previous)) {
+            writer.writeBoolean(true).writeString(state.id());
+            writer.writeUnsigned(state.version()).writeUnsigned(state.epoch());
+            state.observation().writeChange(previous.observation(), writer);
+          } else {
+            state.writeTo(writer.writeBoolean(false));
+          }
+        });
   }
 
   /** {@code predecessors} need not know the states of this batch. */
@@ -67,6 +81,6 @@ public final class StateChanges {
       throw new MalformedDataException(
           "the log lacks the predecessor of version " + version + " of track " + trackId);
     }
-    return previous.withObservation(version, Observation.readFrom(reader));
+    return previous.readMove(reader, 1);
   }
 }

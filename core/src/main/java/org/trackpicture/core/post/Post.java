@@ -220,7 +220,7 @@ public final class Post {
                 aliasRouter),
             membership,
             messenger);
-    new ForwardReceiver(clock, settings, messenger, localPost, membership, ownership, ingress)
+    new ForwardReceiver(clock, settings, messenger, membership, ownership, ingress)
         .registerHandlers();
     messenger.registerHandler(
         DrainRequest.class, (senderId, request) -> setDraining(request.draining()));

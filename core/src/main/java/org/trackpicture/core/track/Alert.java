@@ -1,5 +1,6 @@
 package org.trackpicture.core.track;
 
+import org.trackpicture.core.wire.Interned;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
@@ -15,7 +16,7 @@ public record Alert(
     AlertKind kind,
     String cotType,
     String detail,
-    String source,
+    @Interned String source,
     long statedAtMillis,
     long validUntilMillis,
     int validitySeconds,
@@ -32,21 +33,4 @@ public record Alert(
         isOrderUncertain);
   }
 
-  public void writeTo(ByteWriter writer) {
-    writer.writeEnum(kind).writeString(cotType).writeString(detail).writeString(source);
-    writer.writeSigned(statedAtMillis).writeSigned(validUntilMillis);
-    writer.writeUnsigned(validitySeconds).writeBoolean(isOrderUncertain);
-  }
-
-  public static Alert readFrom(ByteReader reader) {
-    return new Alert(
-        reader.readEnum(AlertKind.values()),
-        reader.readString(),
-        reader.readString(),
-        reader.readString(),
-        reader.readSigned(),
-        reader.readSigned(),
-        reader.readUnsignedInt(),
-        reader.readBoolean());
-  }
 }

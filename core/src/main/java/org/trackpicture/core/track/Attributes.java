@@ -1,5 +1,6 @@
 package org.trackpicture.core.track;
 
+import org.trackpicture.core.wire.Interned;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +26,16 @@ import org.trackpicture.core.wire.ByteWriter;
 public record Attributes(
     TrackView view,
     Quality quality,
-    String source,
+    @Interned String source,
     StoredFacts facts,
     Lineage lineage,
     boolean isUnconfirmed) {
   public static final Attributes NONE = new Attributes(Description.NONE, Decisions.NONE);
+
+  public Attributes {
+    quality = quality.getSharedInstance();
+    facts = facts.shareValues(view.values());
+  }
 
   /** Creates the attributes of a live track whose sources and times are not known. */
   public Attributes(
@@ -221,7 +227,7 @@ public record Attributes(
    * Returns the newest alerts and removals, among them the last alert of each kind that has ended.
    */
   public List<Event> getEvents() {
-    return facts.facts().events();
+    return facts.explicitFacts().events();
   }
 
   /** Returns the alert with the latest stated time, even if it has ended. */
@@ -235,21 +241,21 @@ public record Attributes(
 
   /** Returns the time of the latest drop that this version knows, or 0. */
   public long getDroppedAtMillis() {
-    return facts.facts().getDroppedAtMillis(Scope.OWN);
+    return facts.explicitFacts().getDroppedAtMillis(Scope.OWN);
   }
 
   public List<MergeState> getMerges() {
-    return facts.facts().merges();
+    return facts.explicitFacts().merges();
   }
 
   /** Returns the sorted ids of this track's aliases. */
   public List<String> getMergedIds() {
-    return MergedFacts.getMergedIds(facts.facts());
+    return MergedFacts.getMergedIds(facts.explicitFacts());
   }
 
   /** Returns the id into which this one is merged, or null unless this is an alias's tombstone. */
   public @Nullable String findPrimaryId() {
-    return MergedFacts.findPrimaryId(facts.facts());
+    return MergedFacts.findPrimaryId(facts.explicitFacts());
   }
 
   public Accuracy getAccuracy() {
@@ -298,21 +304,4 @@ public record Attributes(
                 clusterTimeMillis));
   }
 
-  public void writeTo(ByteWriter writer) {
-    view.writeTo(writer);
-    writer.writeNullable(quality.equals(Quality.NONE) ? null : quality, Quality::writeTo);
-    facts.writeTo(writer.writeString(source));
-    lineage.writeTo(writer);
-    writer.writeBoolean(isUnconfirmed);
-  }
-
-  public static Attributes readFrom(ByteReader reader) {
-    return new Attributes(
-        TrackView.readFrom(reader),
-        Objects.requireNonNullElse(reader.readNullable(Quality::readFrom), Quality.NONE),
-        reader.readString().intern(),
-        StoredFacts.readFrom(reader),
-        Lineage.readFrom(reader),
-        reader.readBoolean());
-  }
 }

@@ -18,11 +18,4 @@ public record Conflict(String source, Description description) {
                 : affiliation == Affiliation.HOSTILE || affiliation == Affiliation.FRIEND ? 0 : 1;
           });
 
-  public void writeTo(ByteWriter writer) {
-    description.writeTo(writer.writeString(source));
-  }
-
-  public static Conflict readFrom(ByteReader reader) {
-    return new Conflict(reader.readString(), Description.readFrom(reader));
-  }
 }

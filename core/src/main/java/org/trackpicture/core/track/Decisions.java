@@ -85,19 +85,4 @@ public record Decisions(
     return labelOrigin.isAfter(affiliationOrigin) ? labelOrigin : affiliationOrigin;
   }
 
-  public void writeTo(ByteWriter writer) {
-    affiliationOrigin.writeTo(
-        writer.writeNullable(affiliation, (value, output) -> output.writeEnum(value)));
-    labelOrigin.writeTo(writer.writeNullable(label, (value, output) -> output.writeString(value)));
-    dropOrigin.writeTo(writer);
-  }
-
-  public static Decisions readFrom(ByteReader reader) {
-    return new Decisions(
-        reader.readNullable(input -> input.readEnum(Affiliation.values())),
-        Origin.readFrom(reader),
-        reader.readNullable(ByteReader::readString),
-        Origin.readFrom(reader),
-        Origin.readFrom(reader));
-  }
 }

@@ -1,5 +1,6 @@
 package org.trackpicture.core.track;
 
+import java.util.function.Function;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -11,7 +12,7 @@ import org.trackpicture.core.wire.ByteWriter;
 public final class Description {
   public static final Description NONE = new Description(null, null, null, null);
 
-  /** Indexed by the ordinal of the field. */
+  /** Indexed by the ordinal of the field. It ends with the last stated one. */
   private final @Nullable Object[] values;
 
   public Description(
@@ -19,15 +20,24 @@ public final class Description {
       @Nullable Affiliation affiliation,
       @Nullable String label,
       @Nullable String cotType) {
-    values = new Object[Field.ALL.size()];
-    values[Field.DOMAIN.ordinal()] = domain;
-    values[Field.AFFILIATION.ordinal()] = affiliation;
-    values[Field.LABEL.ordinal()] = label;
-    values[Field.COT_TYPE.ordinal()] = cotType;
+    this(new Object[] {domain, affiliation, label, cotType});
   }
 
   private Description(@Nullable Object[] values) {
-    this.values = values;
+    int length = values.length;
+    while (length > 0 && values[length - 1] == null) {
+      length--;
+    }
+    this.values = length == values.length ? values : Arrays.copyOf(values, length);
+  }
+
+  /** Returns the description with the result of {@code getValue} for each field, in their order. */
+  public static Description fromValues(Function<Field, @Nullable Object> getValue) {
+    @Nullable Object[] values = new Object[Field.ALL.size()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = getValue.apply(Field.ALL.get(index));
+    }
+    return new Description(values);
   }
 
   public static Description ofLabel(String label) {
@@ -35,16 +45,13 @@ public final class Description {
   }
 
   public @Nullable Object getValue(Field field) {
-    return values[field.ordinal()];
+    return field.ordinal() < values.length ? values[field.ordinal()] : null;
   }
 
   public Description withValue(Field field, @Nullable Object value) {
-    if (Objects.equals(value, getValue(field))) {
-      return this;
-    }
-    @Nullable Object[] newValues = values.clone();
-    newValues[field.ordinal()] = value;
-    return new Description(newValues);
+    return Objects.equals(value, getValue(field))
+        ? this
+        : fromValues(other -> other == field ? value : getValue(other));
   }
 
   public @Nullable Domain domain() {
@@ -102,11 +109,7 @@ public final class Description {
 
   /** Returns this description with the values of {@code earlier} in place of its nulls. */
   public Description inheritFrom(Description earlier) {
-    @Nullable Object[] newValues = values.clone();
-    for (int index = 0; index < values.length; index++) {
-      newValues[index] = values[index] != null ? values[index] : earlier.values[index];
-    }
-    return new Description(newValues);
+    return fromValues(field -> getValue(field) != null ? getValue(field) : earlier.getValue(field));
   }
 
   /** Returns this description with null in place of each unknown value. */
@@ -131,11 +134,7 @@ public final class Description {
 
   public static Description readFrom(ByteReader reader) {
     int mask = reader.readUnsignedInt();
-    @Nullable Object[] values = new Object[Field.ALL.size()];
-    for (Field field : Field.ALL) {
-      values[field.ordinal()] = (mask & field.getBit()) == 0 ? null : field.readValue(reader);
-    }
-    return new Description(values);
+    return fromValues(field -> (mask & field.getBit()) == 0 ? null : field.readValue(reader));
   }
 
   @Override

@@ -45,7 +45,13 @@ public enum Field {
     return value != Domain.UNKNOWN && value != Affiliation.UNKNOWN && !value.equals("");
   }
 
-  public void writeValue(Object value, ByteWriter writer) {
+  public void checkValue(Object value) {
+    if (choices.isEmpty() ? !(value instanceof String) : !choices.contains(value)) {
+      throw new IllegalArgumentException(value + " is not a value of " + this);
+    }
+  }
+
+  void writeValue(Object value, ByteWriter writer) {
     if (choices.isEmpty()) {
       writer.writeString((String) value);
     } else {
@@ -53,7 +59,7 @@ public enum Field {
     }
   }
 
-  public Object readValue(ByteReader reader) {
+  Object readValue(ByteReader reader) {
     return choices.isEmpty() ? reader.readString() : getChoice(reader.readByte());
   }
 

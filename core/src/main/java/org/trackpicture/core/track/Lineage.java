@@ -27,15 +27,4 @@ public record Lineage(
     return new Lineage(enteredAtMillis, timeMillis, earlierExpiryMillis, expiredAtMillis);
   }
 
-  public void writeTo(ByteWriter writer) {
-    writer.writeSigned(enteredAtMillis).writeSigned(revivedAtMillis);
-    writer.writeSigned(earlierExpiryMillis).writeSigned(expiredAtMillis);
-  }
-
-  public static Lineage readFrom(ByteReader reader) {
-    Lineage lineage =
-        new Lineage(
-            reader.readSigned(), reader.readSigned(), reader.readSigned(), reader.readSigned());
-    return lineage.equals(NONE) ? NONE : lineage;
-  }
 }

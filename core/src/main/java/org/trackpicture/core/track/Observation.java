@@ -37,6 +37,28 @@ public record Observation(
     return value == 0 ? UNKNOWN : (int) (value > 0 ? value - 1 : value);
   }
 
+  /** Writes the change from {@code base}. It wraps around, so {@link #UNKNOWN} needs no code. */
+  public void writeChange(Observation base, ByteWriter writer) {
+    writer
+        .writeSigned(time - base.time)
+        .writeSigned(latitude - base.latitude)
+        .writeSigned(longitude - base.longitude)
+        .writeSigned(altitude - base.altitude)
+        .writeSigned(speed - base.speed)
+        .writeSigned(course - base.course);
+  }
+
+  /** Reads what {@link #writeChange} wrote with this base. */
+  public Observation readChange(ByteReader reader) {
+    return new Observation(
+        time + reader.readSigned(),
+        latitude + (int) reader.readSigned(),
+        longitude + (int) reader.readSigned(),
+        altitude + (int) reader.readSigned(),
+        speed + (int) reader.readSigned(),
+        course + (int) reader.readSigned());
+  }
+
   /** A device without a fix sends 0, 0 and states no accuracy. */
   public boolean hasFix(Quality quality) {
     return latitude != 0 || longitude != 0 || !Double.isNaN(quality.accuracy().horizontalMetres());

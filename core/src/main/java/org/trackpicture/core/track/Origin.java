@@ -1,10 +1,11 @@
 package org.trackpicture.core.track;
 
+import org.trackpicture.core.wire.Interned;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
 /** Who made a decision, and when, in cluster time. An empty {@code operator} means nobody known. */
-public record Origin(String operator, long decidedAtMillis) implements Comparable<Origin> {
+public record Origin(@Interned String operator, long decidedAtMillis) implements Comparable<Origin> {
   public static final Origin NONE = new Origin("", 0);
 
   public boolean isAfter(Origin other) {
@@ -18,11 +19,4 @@ public record Origin(String operator, long decidedAtMillis) implements Comparabl
     return order != 0 ? order : operator.compareTo(other.operator);
   }
 
-  public void writeTo(ByteWriter writer) {
-    writer.writeString(operator).writeSigned(decidedAtMillis);
-  }
-
-  public static Origin readFrom(ByteReader reader) {
-    return new Origin(reader.readString(), reader.readSigned());
-  }
 }

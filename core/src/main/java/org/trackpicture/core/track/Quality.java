@@ -1,5 +1,7 @@
 package org.trackpicture.core.track;
 
+import org.trackpicture.core.wire.Hashes;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
@@ -31,8 +33,10 @@ public record Quality(
   private static final int HAS_COT_DETAIL = 4;
   private static final int HAS_REPLAY_SPEED = 8;
   private static final int HAS_CACHED_LABEL = 16;
-
   private static final int STARTS_TRACK = 64;
+
+  /** A cache by hash code. Its elements are immutable, so threads need no lock. */
+  private static final @Nullable Quality[] SHARED_INSTANCES = new Quality[4_096];
 
   public Quality(
       Accuracy accuracy,
@@ -56,6 +60,17 @@ public record Quality(
 
   public Quality(Accuracy accuracy, int validitySeconds, boolean isPressureAltitude) {
     this(accuracy, validitySeconds, isPressureAltitude, false, "");
+  }
+
+  /** Returns an equal instance, which the tracks of one sensor nearly always share. */
+  public Quality getSharedInstance() {
+    int index = (int) Hashes.mixBits(hashCode()) & (SHARED_INSTANCES.length - 1);
+    Quality shared = SHARED_INSTANCES[index];
+    if (shared != null && shared.equals(this)) {
+      return shared;
+    }
+    SHARED_INSTANCES[index] = this;
+    return this;
   }
 
   public Quality withAccuracy(Accuracy newAccuracy) {

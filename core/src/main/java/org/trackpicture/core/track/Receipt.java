@@ -41,11 +41,4 @@ public record Receipt(Channel channel, long timeMillis) {
             && withdrawal.receipt().timeMillis() == 0;
   }
 
-  public void writeTo(ByteWriter writer) {
-    writer.writeEnum(channel).writeSigned(timeMillis);
-  }
-
-  public static Receipt readFrom(ByteReader reader) {
-    return new Receipt(reader.readEnum(Channel.values()), reader.readSigned());
-  }
 }

@@ -1,5 +1,6 @@
 package org.trackpicture.core.track;
 
+import org.trackpicture.core.wire.Signed;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +13,13 @@ import java.util.Locale;
  *
  * @param text the whole explanation if {@code template} is {@link Template#TEXT}, otherwise empty
  */
-public record RefusalDetail(Template template, List<Long> values, String text) {
+public record RefusalDetail(Template template, List<@Signed Long> values, String text) {
+  public RefusalDetail {
+    if (values.size() != template.valueCount) {
+      throw new IllegalArgumentException("values " + values + " do not match " + template);
+    }
+  }
+
   /** Ordinals are part of the wire format. */
   public enum Template {
     TEXT(0, ""),
@@ -47,7 +54,7 @@ public record RefusalDetail(Template template, List<Long> values, String text) {
      */
     REDIRECTION(0, "the track_id is being merged or separated");
 
-    public final int valueCount;
+    private final int valueCount;
     private final String format;
 
     Template(int valueCount, String format) {
@@ -58,10 +65,6 @@ public record RefusalDetail(Template template, List<Long> values, String text) {
     public Result.Refused createRefusal(RefusalReason reason, long... values) {
       return new Result.Refused(
           reason, new RefusalDetail(this, Arrays.stream(values).boxed().toList(), ""));
-    }
-
-    public boolean hasText() {
-      return this == TEXT || this == REDIRECTION;
     }
 
     public boolean isTrackLimit() {

@@ -1,5 +1,6 @@
 package org.trackpicture.core.track;
 
+import org.trackpicture.core.wire.OneOf;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -9,6 +10,7 @@ import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.TrackFacts;
 
 /** A validated change that a client submits. A {@code source} names a sensor. */
+@OneOf({Request.Naming.class, Request.Withdrawal.class, Request.ManualEntry.class, Request.Amendment.class, Request.Drop.class, Request.Merge.class, Request.MergeStep.class, Request.Restoration.class, Request.Facts.class})
 public sealed interface Request {
   /** The {@code operationId} of a request that needs no stored key. */
   long NO_OPERATION_ID = 0;
@@ -261,6 +263,11 @@ public sealed interface Request {
       long uncertaintyMillis,
       Set<AlertKind> shownAlerts)
       implements Decision {
+    /** The kinds are sorted, so that the text of the request is equal at every post. */
+    public Drop {
+      shownAlerts = Collections.unmodifiableSet(new TreeSet<>(shownAlerts));
+    }
+
     public Drop(String trackId, long operationId, Origin origin, long uncertaintyMillis) {
       this(trackId, operationId, origin, uncertaintyMillis, Set.of());
     }
@@ -274,7 +281,7 @@ public sealed interface Request {
       Set<AlertKind> kinds = new TreeSet<>(shownAlerts);
       alerts.forEach(alert -> kinds.add(alert.kind()));
       return new Drop(
-          trackId, operationId, origin, uncertaintyMillis, Collections.unmodifiableSet(kinds));
+          trackId, operationId, origin, uncertaintyMillis, kinds);
     }
   }
 

@@ -1,9 +1,11 @@
 package org.trackpicture.core.track;
 
+import org.trackpicture.core.wire.OneOf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to one {@link Request}. */
+@OneOf({Result.Saved.class, Result.Superseded.class, Result.Refused.class, Result.Unknown.class})
 public sealed interface Result {
   /** Returns the time of the first attempt if the request has repeated its key, or 0. */
   default long firstDecidedAtMillis() {

@@ -1,5 +1,6 @@
 package org.trackpicture.core.track;
 
+import org.trackpicture.core.wire.PackedCodec;
 import java.util.Objects;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -54,6 +55,11 @@ public record TrackState(
         && Objects.equals(attributes, previous.attributes);
   }
 
+  /** Returns the state {@code versionStep} moves later; see {@link Observation#readChange}. */
+  public TrackState readMove(ByteReader reader, int versionStep) {
+    return withObservation(version + versionStep, observation.readChange(reader));
+  }
+
   /** Returns whether this is a tombstone of the drop of a whole source, which has no operator. */
   public boolean isDroppedWithSource() {
     Origin drop = attributes.decisions().dropOrigin();
@@ -61,20 +67,10 @@ public record TrackState(
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeString(id).writeUnsigned(version).writeUnsigned(epoch).writeUnsigned(ownerId);
-    observation.writeTo(writer);
-    attributes.writeTo(writer);
-    writer.writeBoolean(dropped);
+    PackedCodec.write(this, writer);
   }
 
   public static TrackState readFrom(ByteReader reader) {
-    return new TrackState(
-        reader.readString(),
-        reader.readUnsigned(),
-        reader.readUnsignedInt(),
-        reader.readUnsignedInt(),
-        Observation.readFrom(reader),
-        Attributes.readFrom(reader),
-        reader.readBoolean());
+    return PackedCodec.read(reader, TrackState.class);
   }
 }

@@ -10,19 +10,26 @@ import org.jspecify.annotations.Nullable;
 /** Reads what {@link ByteWriter} wrote. Truncated input throws {@link MalformedDataException}. */
 public final class ByteReader {
   private final byte[] bytes;
+  private final int endOffset;
   private int offset;
 
   public ByteReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  ByteReader(byte[] bytes, int offset, int endOffset) {
     this.bytes = bytes;
+    this.offset = offset;
+    this.endOffset = endOffset;
   }
 
   public boolean hasRemaining() {
-    return offset < bytes.length;
+    return offset < endOffset;
   }
 
   public int readByte() {
-    if (offset >= bytes.length) {
-      throw new MalformedDataException("read past the end of " + bytes.length + " bytes");
+    if (offset >= endOffset) {
+      throw new MalformedDataException("read past the end of " + endOffset + " bytes");
     }
     return bytes[offset++] & 0xFF;
   }
@@ -78,9 +85,16 @@ public final class ByteReader {
     return Arrays.copyOfRange(bytes, offset - byteCount, offset);
   }
 
+  /** Like {@link #readBytes}, without a copy. */
+  ByteReader readSlice() {
+    int byteCount = readLength();
+    offset += byteCount;
+    return new ByteReader(bytes, offset - byteCount, offset);
+  }
+
   public byte[] readRemainingBytes() {
-    byte[] remaining = Arrays.copyOfRange(bytes, offset, bytes.length);
-    offset = bytes.length;
+    byte[] remaining = Arrays.copyOfRange(bytes, offset, endOffset);
+    offset = endOffset;
     return remaining;
   }
 
@@ -106,9 +120,9 @@ public final class ByteReader {
 
   private int readLength() {
     int length = readUnsignedInt();
-    if (length > bytes.length - offset) {
+    if (length > endOffset - offset) {
       throw new MalformedDataException(
-          "length " + length + " exceeds the remaining " + (bytes.length - offset) + " bytes");
+          "length " + length + " exceeds the remaining " + (endOffset - offset) + " bytes");
     }
     return length;
   }

@@ -84,6 +84,32 @@ public final class ByteWriter {
     length = 0;
   }
 
+  void truncateBytes(int newLength) {
+    length = newLength;
+  }
+
+  void setByte(int offset, int value) {
+    bytes[offset] = (byte) value;
+  }
+
+  boolean hasOnlyZeroAt(int offset) {
+    return length == offset + 1 && bytes[offset] == 0;
+  }
+
+  /** Gives the bytes from {@code offset} the prefix of {@link #writeBytes}. */
+  void insertLength(int offset) {
+    int byteCount = length - offset;
+    int endOffset = writeUnsigned(byteCount).length;
+    System.arraycopy(bytes, offset, bytes, endOffset - byteCount, byteCount);
+    length = offset;
+    writeUnsigned(byteCount).length = endOffset;
+  }
+
+  /** Returns a reader from {@code offset}, which is valid until the next change. */
+  public ByteReader createReader(int offset) {
+    return new ByteReader(bytes, offset, length);
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(bytes, length);
   }

@@ -18,14 +18,27 @@ package org.trackpicture.core.wire;
  * MalformedDataException}.
  */
 public final class RecordCodec {
+  private static final ClassValue<ValueCodec> CODECS =
+      new ClassValue<>() {
+        @Override
+        protected ValueCodec computeValue(Class<?> type) {
+          return ValueCodec.ofStructure(type, false);
+        }
+      };
+
+  /** Tagged fields neither read nor change it. */
+  private static final PackedCodec NO_CONTEXT = new PackedCodec();
+
   private RecordCodec() {}
 
   public static byte[] encode(Record value) {
-    return RecordSchema.of(value.getClass()).encodeRecord(value);
+    ByteWriter writer = new ByteWriter();
+    CODECS.get(value.getClass()).encoder().writeValue(value, writer, NO_CONTEXT);
+    return writer.toByteArray();
   }
 
   public static <T extends Record> T decode(byte[] bytes, Class<T> type) {
-    return type.cast(RecordSchema.of(type).decodeRecord(bytes));
+    return type.cast(CODECS.get(type).decoder().readValue(new ByteReader(bytes), NO_CONTEXT));
   }
 
   /** Writes {@code value} with a length prefix. */

@@ -7,7 +7,7 @@ import java.lang.reflect.Method;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The reflective calls of {@link RecordCodec}, without checked exceptions. */
+/** The reflective calls of the codecs, without checked exceptions. */
 final class Reflection {
   private Reflection() {}
 
@@ -22,19 +22,11 @@ final class Reflection {
     return null;
   }
 
-  static @Nullable Object callAccessor(Method accessor, Object value) {
+  static @Nullable Object callMethod(Method method, Object receiver, Object... arguments) {
     try {
-      return accessor.invoke(value);
+      return method.invoke(receiver, arguments);
     } catch (ReflectiveOperationException exception) {
-      throw new IllegalStateException("cannot call " + accessor, exception);
-    }
-  }
-
-  static void callWriter(Method writeTo, Object value, ByteWriter writer) {
-    try {
-      writeTo.invoke(value, writer);
-    } catch (ReflectiveOperationException exception) {
-      throw new IllegalStateException("cannot call " + writeTo, exception);
+      throw new IllegalStateException("cannot call " + method, exception);
     }
   }
 

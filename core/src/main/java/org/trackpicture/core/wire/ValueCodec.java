@@ -1,9 +1,5 @@
 package org.trackpicture.core.wire;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.WireFormat;
-import java.io.IOException;
 import java.lang.reflect.AnnotatedArrayType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -11,7 +7,6 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,144 +18,171 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The encoding of one Java type as the value of a Protocol Buffers field, without the tag. */
-sealed interface ValueCodec {
-  int getWireType();
+/**
+ * The encoding of one Java type. Its default value is the single byte 0. In a tagged record, a value
+ * that is no varint has a length prefix.
+ */
+record ValueCodec(boolean isVarint, Encoder encoder, Decoder decoder) {
+  static final ValueCodec TIME =
+      new ValueCodec(
+          (value, writer, context) -> context.writeTime((Long) value, writer),
+          (reader, context) -> context.readTime(reader));
 
-  void writeValue(Object value, CodedOutputStream output) throws IOException;
-
-  Object readValue(CodedInputStream input) throws IOException;
-
-  /** Returns the value of an absent field, which is that of the varint 0 or of no bytes. */
-  Object createDefaultValue();
-
-  /** Writes the tag and {@code value}, unless it is the default and presence does not matter. */
-  void writeField(int fieldNumber, Object value, boolean hasPresence, CodedOutputStream output)
-      throws IOException;
-
-  /** A type whose values are varints. */
-  record Varint(ToLongFunction<Object> encoder, LongFunction<Object> decoder)
-      implements ValueCodec {
-    @Override
-    public int getWireType() {
-      return WireFormat.WIRETYPE_VARINT;
-    }
-
-    @Override
-    public void writeValue(Object value, CodedOutputStream output) throws IOException {
-      output.writeUInt64NoTag(encoder.applyAsLong(value));
-    }
-
-    @Override
-    public Object readValue(CodedInputStream input) throws IOException {
-      return decoder.apply(input.readUInt64());
-    }
-
-    @Override
-    public Object createDefaultValue() {
-      return decoder.apply(0);
-    }
-
-    @Override
-    public void writeField(
-        int fieldNumber, Object value, boolean hasPresence, CodedOutputStream output)
-        throws IOException {
-      long number = encoder.applyAsLong(value);
-      if (hasPresence || number != 0) {
-        output.writeUInt64(fieldNumber, number);
-      }
-    }
+  interface Encoder {
+    void writeValue(Object value, ByteWriter writer, PackedCodec context);
   }
 
-  /** A type whose values are bytes with a length prefix. */
-  record Delimited(Function<Object, byte[]> encoder, Function<byte[], Object> decoder)
-      implements ValueCodec {
-    @Override
-    public int getWireType() {
-      return WireFormat.WIRETYPE_LENGTH_DELIMITED;
-    }
+  interface Decoder {
+    Object readValue(ByteReader reader, PackedCodec context);
+  }
 
-    @Override
-    public void writeValue(Object value, CodedOutputStream output) throws IOException {
-      output.writeByteArrayNoTag(encoder.apply(value));
-    }
-
-    @Override
-    public Object readValue(CodedInputStream input) throws IOException {
-      return decoder.apply(input.readByteArray());
-    }
-
-    @Override
-    public Object createDefaultValue() {
-      return decoder.apply(new byte[0]);
-    }
-
-    @Override
-    public void writeField(
-        int fieldNumber, Object value, boolean hasPresence, CodedOutputStream output)
-        throws IOException {
-      byte[] bytes = encoder.apply(value);
-      if (hasPresence || bytes.length > 0) {
-        output.writeByteArray(fieldNumber, bytes);
-      }
-    }
+  ValueCodec(Encoder encoder, Decoder decoder) {
+    this(false, encoder, decoder);
   }
 
   /** Returns the codec of {@code type}. Throws if {@link RecordCodec} does not support it. */
-  static ValueCodec of(AnnotatedType type) {
+  static ValueCodec of(AnnotatedType type, boolean isPacked) {
     if (type instanceof AnnotatedParameterizedType generic) {
       return ofContainer(
           (Class<?>) ((ParameterizedType) type.getType()).getRawType(),
-          generic.getAnnotatedActualTypeArguments());
+          Arrays.stream(generic.getAnnotatedActualTypeArguments())
+              .map(argument -> of(argument, isPacked))
+              .toList());
     }
     Class<?> rawType = (Class<?>) type.getType();
     if (type.isAnnotationPresent(Sorted.class)) {
-      return new Delimited(
-          value -> SortedNumbers.write((int[]) value, new ByteWriter()).toByteArray(),
-          bytes -> bytes.length == 0 ? new int[0] : SortedNumbers.read(new ByteReader(bytes)));
+      return ofStateless(
+              (value, writer) -> SortedNumbers.write((int[]) value, writer),
+              reader -> reader.hasRemaining() ? SortedNumbers.read(reader) : new int[0])
+          .withLengthPrefix();
+    } else if (type instanceof AnnotatedArrayType array && rawType != byte[].class) {
+      return ofArray(
+          rawType.getComponentType(), of(array.getAnnotatedGenericComponentType(), isPacked));
+    } else if (isPacked && type.isAnnotationPresent(Interned.class)) {
+      return new ValueCodec(
+          (value, writer, context) -> context.writeText((String) value, writer),
+          (reader, context) -> context.readText(reader));
+    } else if (isPacked && type.isAnnotationPresent(OneOf.class)) {
+      return ofUnion(type.getAnnotation(OneOf.class).value(), true);
     }
-    if (type instanceof AnnotatedArrayType array && rawType != byte[].class) {
-      return ofArray(rawType.getComponentType(), of(array.getAnnotatedGenericComponentType()));
-    }
-    ValueCodec codec = findVarintCodec(rawType, type.isAnnotationPresent(Signed.class));
-    return codec != null ? codec : ofDelimited(rawType);
+    return ofClass(rawType, type.isAnnotationPresent(Signed.class), isPacked);
   }
 
-  private static @Nullable ValueCodec findVarintCodec(Class<?> type, boolean isSigned) {
-    boolean isInt = type == int.class || type == Integer.class;
-    if (isInt || type == long.class || type == Long.class) {
-      return new Varint(
-          value -> {
-            long number = ((Number) value).longValue();
-            return isSigned ? CodedOutputStream.encodeZigZag64(number) : number;
-          },
-          encoded -> {
-            long number = isSigned ? CodedInputStream.decodeZigZag64(encoded) : encoded;
-            if (!isInt) {
-              return number;
-            }
-            return checkRange(number, isSigned ? Integer.MIN_VALUE : 0, Integer.MAX_VALUE, type);
-          });
+  private static ValueCodec ofClass(Class<?> type, boolean isSigned, boolean isPacked) {
+    ValueCodec codec = findScalarCodec(type, isSigned);
+    if (codec != null) {
+      return codec;
+    }
+    Method writeTo = Reflection.findMethod(type, "writeTo", ByteWriter.class);
+    Method readFrom = Reflection.findMethod(type, "readFrom", ByteReader.class);
+    codec =
+        writeTo == null || readFrom == null
+            ? ofStructure(type, isPacked)
+            : ofStateless(
+                (value, writer) -> Reflection.callMethod(writeTo, value, writer),
+                reader -> Reflection.callFactory(readFrom, reader));
+    return isPacked ? codec : codec.withLengthPrefix();
+  }
+
+  /** Returns the codec, without a length prefix, of a record or a type with {@link OneOf}. */
+  static ValueCodec ofStructure(Class<?> type, boolean isPacked) {
+    if (type.isAnnotationPresent(OneOf.class)) {
+      return ofUnion(type.getAnnotation(OneOf.class).value(), isPacked);
+    }
+    RecordSchema schema = new RecordSchema(type, isPacked);
+    return new ValueCodec(schema::writeRecord, schema::readRecord);
+  }
+
+  private static ValueCodec ofUnion(Class<?>[] types, boolean isPacked) {
+    List<Class<?>> typeList = List.of(types);
+    List<ValueCodec> codecs = typeList.stream().map(type -> ofClass(type, false, isPacked)).toList();
+    return new ValueCodec(
+        (value, writer, context) -> {
+          int index = typeList.indexOf(value.getClass());
+          codecs.get(index).encoder.writeValue(value, writer.writeByte(index), context);
+        },
+        (reader, context) -> {
+          int index = checkRange(reader.readByte(), 0, types.length - 1, OneOf.class);
+          return codecs.get(index).decoder.readValue(reader, context);
+        });
+  }
+
+  private static @Nullable ValueCodec findScalarCodec(Class<?> type, boolean isSigned) {
+    if (type == long.class || type == Long.class) {
+      return ofVarint(isSigned, value -> (Long) value, number -> number);
+    } else if (type == int.class || type == Integer.class) {
+      int minimum = isSigned ? Integer.MIN_VALUE : 0;
+      return ofVarint(
+          isSigned,
+          value -> (Integer) value,
+          number -> checkRange(number, minimum, Integer.MAX_VALUE, type));
     } else if (type == boolean.class || type == Boolean.class) {
-      return new Varint(value -> (Boolean) value ? 1 : 0, number -> number != 0);
+      return ofVarint(false, value -> (Boolean) value ? 1 : 0, number -> number != 0);
     } else if (type == double.class || type == Double.class) {
       // With the bytes reversed, the zeros of a short mantissa are not written.
-      return new Varint(
+      return ofVarint(
+          false,
           value -> Long.reverseBytes(Double.doubleToLongBits((Double) value)),
           number -> Double.longBitsToDouble(Long.reverseBytes(number)));
     } else if (type.isEnum()) {
       Object[] constants = type.getEnumConstants();
-      return new Varint(
+      return ofVarint(
+          false,
           value -> ((Enum<?>) value).ordinal(),
           number -> constants[checkRange(number, 0, constants.length - 1, type)]);
+    } else if (type == String.class) {
+      return ofStateless(
+          (value, writer) -> writer.writeString((String) value), ByteReader::readString);
+    } else if (type == byte[].class) {
+      return ofBytes(value -> (byte[]) value, bytes -> bytes);
+    } else if (type == BitSet.class) {
+      return ofBytes(value -> ((BitSet) value).toByteArray(), BitSet::valueOf);
     }
-    return null;
+    return type == UUID.class
+        ? ofBytes(value -> encodeUuid((UUID) value), ValueCodec::decodeUuid)
+        : null;
+  }
+
+  private static ValueCodec ofVarint(
+      boolean isSigned, ToLongFunction<Object> toNumber, LongFunction<Object> fromNumber) {
+    return new ValueCodec(
+        true,
+        isSigned
+            ? (value, writer, context) -> writer.writeSigned(toNumber.applyAsLong(value))
+            : (value, writer, context) -> writer.writeUnsigned(toNumber.applyAsLong(value)),
+        (reader, context) ->
+            fromNumber.apply(isSigned ? reader.readSigned() : reader.readUnsigned()));
+  }
+
+  private static ValueCodec ofBytes(
+      Function<Object, byte[]> toBytes, Function<byte[], Object> fromBytes) {
+    return ofStateless(
+        (value, writer) -> writer.writeBytes(toBytes.apply(value)),
+        reader -> fromBytes.apply(reader.readBytes()));
+  }
+
+  private static ValueCodec ofStateless(
+      BiConsumer<Object, ByteWriter> valueWriter, Function<ByteReader, Object> valueReader) {
+    return new ValueCodec(
+        (value, writer, context) -> valueWriter.accept(value, writer),
+        (reader, context) -> valueReader.apply(reader));
+  }
+
+  ValueCodec withLengthPrefix() {
+    return new ValueCodec(
+        (value, writer, context) -> {
+          int offset = writer.getLength();
+          encoder.writeValue(value, writer, context);
+          writer.insertLength(offset);
+        },
+        (reader, context) -> decoder.readValue(reader.readSlice(), context));
   }
 
   private static int checkRange(long number, int minimum, int maximum, Class<?> type) {
@@ -169,33 +191,6 @@ sealed interface ValueCodec {
           "value " + number + " is outside the range of " + type.getSimpleName());
     }
     return (int) number;
-  }
-
-  private static ValueCodec ofDelimited(Class<?> type) {
-    if (type == byte[].class) {
-      return new Delimited(value -> (byte[]) value, bytes -> bytes);
-    } else if (type == String.class) {
-      return new Delimited(
-          value -> ((String) value).getBytes(StandardCharsets.UTF_8),
-          bytes -> new String(bytes, StandardCharsets.UTF_8));
-    } else if (type == BitSet.class) {
-      return new Delimited(value -> ((BitSet) value).toByteArray(), BitSet::valueOf);
-    } else if (type == UUID.class) {
-      return new Delimited(value -> encodeUuid((UUID) value), ValueCodec::decodeUuid);
-    }
-    Method writeTo = Reflection.findMethod(type, "writeTo", ByteWriter.class);
-    Method readFrom = Reflection.findMethod(type, "readFrom", ByteReader.class);
-    if (writeTo != null && readFrom != null) {
-      return new Delimited(
-          value -> {
-            ByteWriter writer = new ByteWriter();
-            Reflection.callWriter(writeTo, value, writer);
-            return writer.toByteArray();
-          },
-          bytes -> Reflection.callFactory(readFrom, new ByteReader(bytes)));
-    }
-    RecordSchema schema = RecordSchema.of(type);
-    return new Delimited(schema::encodeRecord, schema::decodeRecord);
   }
 
   private static byte[] encodeUuid(UUID id) {
@@ -213,10 +208,9 @@ sealed interface ValueCodec {
     return new UUID(buffer.getLong(), buffer.getLong());
   }
 
-  private static ValueCodec ofContainer(Class<?> type, AnnotatedType[] typeArguments) {
-    List<ValueCodec> codecs = Arrays.stream(typeArguments).map(ValueCodec::of).toList();
+  private static ValueCodec ofContainer(Class<?> type, List<ValueCodec> codecs) {
     if (type == List.class) {
-      return ofSequence(codecs, value -> (Collection<?>) value, Collections::unmodifiableList);
+      return ofSequence(codecs, value -> (Collection<?>) value, List::copyOf);
     } else if (type == Set.class) {
       return ofSequence(
           codecs,
@@ -263,25 +257,21 @@ sealed interface ValueCodec {
       List<ValueCodec> codecs,
       Function<Object, Collection<?>> elementGetter,
       Function<List<Object>, Object> factory) {
-    return new Delimited(
-        value ->
-            CodedStreams.encode(
-                output -> {
-                  int index = 0;
-                  for (Object element : elementGetter.apply(value)) {
-                    codecs.get(index++ % codecs.size()).writeValue(element, output);
-                  }
-                }),
-        bytes -> {
+    Encoder encoder =
+        (value, writer, context) -> {
+          int index = 0;
+          for (Object element : elementGetter.apply(value)) {
+            codecs.get(index++ % codecs.size()).encoder.writeValue(element, writer, context);
+          }
+        };
+    Decoder decoder =
+        (reader, context) -> {
           List<Object> elements = new ArrayList<>();
-          CodedStreams.decodeRepeatedly(
-              bytes,
-              input -> {
-                for (ValueCodec codec : codecs) {
-                  elements.add(codec.readValue(input));
-                }
-              });
+          while (reader.hasRemaining()) {
+            codecs.forEach(codec -> elements.add(codec.decoder.readValue(reader, context)));
+          }
           return factory.apply(elements);
-        });
+        };
+    return new ValueCodec(encoder, decoder).withLengthPrefix();
   }
 }

@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.wire.PackedCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.core.ownership.SequencedTrack.SETTINGS;
 
@@ -51,8 +52,8 @@ class RequestOrderPropertyTest {
           .isEqualTo(first.joinFacts(second.joinFacts(third)));
       assertThat(first.joinFacts(first)).as("seed %d", seed).isEqualTo(first);
       ByteWriter writer = new ByteWriter();
-      first.writeTo(writer);
-      assertThat(TrackFacts.readFrom(new ByteReader(writer.toByteArray())))
+      PackedCodec.write(first, writer);
+      assertThat(PackedCodec.read(new ByteReader(writer.toByteArray()), TrackFacts.class))
           .as("seed %d", seed)
           .isEqualTo(first);
     }

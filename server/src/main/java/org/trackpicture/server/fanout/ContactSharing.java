@@ -1,5 +1,6 @@
 package org.trackpicture.server.fanout;
 
+import org.trackpicture.core.wire.PackedCodec;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,7 +42,7 @@ final class ContactSharing {
       return new UnsavedFactsExchange.Entry(trackId, false, new byte[0], false);
     }
     ByteWriter writer = new ByteWriter();
-    own.writeTo(writer);
+    PackedCodec.write(own, writer);
     return new UnsavedFactsExchange.Entry(
         trackId, unsaved.hasAlert(), writer.toByteArray(), unsaved.hasRetraction());
   }

@@ -1,5 +1,6 @@
 package org.trackpicture.server.fanout;
 
+import org.trackpicture.core.wire.PackedCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -327,7 +328,7 @@ public final class LocalContacts {
 
   private void applySharedFacts(
       int senderId, UnsavedFactsExchange.Entry entry, EncodingContext context) {
-    TrackFacts facts = TrackFacts.readFrom(new ByteReader(entry.facts()));
+    TrackFacts facts = PackedCodec.read(new ByteReader(entry.facts()), TrackFacts.class);
     Position position = facts.position();
     // A peer's wrong clock must not hide this post's later reports.
     if (position == null

@@ -98,7 +98,7 @@ public final class Replica {
     if (entry == null) {
       return state;
     }
-    Attributes held = entry.getState().attributes();
+    Attributes held = entry.getAttributes();
     return !state.attributes().equals(held)
         ? state
         : new TrackState(

@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication.replica;
 
+import org.trackpicture.core.track.StateCopies;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,17 +70,17 @@ public final class ReplicaRecords {
    * directly follow {@link #takeChanges}.
    */
   public static Supplier<byte[]> copyShard(int shard, ShardReplica replica) {
-    EntryCopies copies = new EntryCopies(replica.entries);
+    List<TrackState> states = new StateCopies(replica.getStates());
+    long[] serialNumbers = replica.entries.stream().mapToLong(entry -> entry.serialNumber).toArray();
+    long[] indexBounds = replica.entries.stream().mapToLong(entry -> entry.indexBound).toArray();
     byte[] header = startShardRecord(RecordType.SHARD, shard, replica).toByteArray();
     return () -> {
       ByteWriter writer = new ByteWriter().writeRemainingBytes(header);
-      writer.writeUnsigned(copies.getCount());
-      long serialNumber = 0;
-      for (int index = 0; index < copies.getCount(); index++) {
-        writer.writeUnsigned(copies.getSerialNumber(index) - serialNumber);
-        serialNumber = copies.getSerialNumber(index);
-        copies.getState(index).writeTo(writer);
-        writeIndexBound(copies.getIndexBound(index), writer);
+      writer.writeUnsigned(states.size());
+      for (int index = 0; index < states.size(); index++) {
+        writer.writeUnsigned(serialNumbers[index] - (index == 0 ? 0 : serialNumbers[index - 1]));
+        states.get(index).writeTo(writer);
+        writeIndexBound(indexBounds[index], writer);
       }
       return writer.toByteArray();
     };
@@ -151,7 +152,7 @@ public final class ReplicaRecords {
       } else if (stored == null) {
         throw new MalformedDataException("no stored entry has serialNumber " + serialNumber);
       } else {
-        state = UnstoredChanges.readMove(reader, stored.state());
+        state = stored.state().readMove(reader, 1);
       }
 
       entries.put(serialNumber, new StoredEntry(state, indexBound));

@@ -1,5 +1,7 @@
 package org.trackpicture.core.replication.replica;
 
+import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.ByteReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +13,9 @@ import org.trackpicture.core.track.TrackState;
 
 /**
  * The states that the replica replaced in the last seconds. A new subscriber holds such states, and
- * the codec can continue from them. Each step is a 16-byte record of differences, which links to
- * the track's previous record.
+ * the codec can continue from them. Each step is a record of about 10 bytes: the distance to the
+ * track's previous record or 0, with a flag, and then the differences of a move or the index of a
+ * whole state. A record's number is its offset in the sequence of all pages.
  */
 public final class StateHistory {
   /** Covers the detection of a lost relay, the radio's lag and the transfer of its inventory. */
@@ -21,10 +24,13 @@ public final class StateHistory {
   /** The record number of an entry without history. */
   public static final long NO_RECORD = -1;
 
-  private static final int RECORDS_PER_PAGE = 1_024;
+  private static final int PAGE_BYTES = 4_096;
+
+  /** The longest link and the longest differences of six values. */
+  private static final int MAX_RECORD_BYTES = 50;
 
   /** Limits the records to 64 MiB. */
-  private static final int MAX_PAGE_COUNT = 4_096;
+  private static final int MAX_PAGE_COUNT = 16_384;
 
   /** Enough for the new epochs after a takeover. They take about 5 MiB. */
   public static final int MAX_IRREGULAR_STATE_COUNT = 1 << 16;
@@ -32,22 +38,8 @@ public final class StateHistory {
   /** Covers the retention at a log's highest rate of entries. */
   private static final int MAX_MARK_COUNT = 2_048;
 
-  // The shorts of a record. The link is the distance to the previous record, or 0.
-  private static final int LINK_HIGH = 0;
-  private static final int LINK_LOW = 1;
-  private static final int TIME = 2;
-  private static final int LATITUDE = 3;
-  private static final int LONGITUDE = 4;
-  private static final int ALTITUDE = 5;
-  private static final int SPEED = 6;
-  private static final int COURSE = 7;
-  private static final int RECORD_LENGTH = 8;
-
-  /** As {@code TIME}: the step has no differences, and {@code LATITUDE} indexes a whole state. */
-  private static final short IRREGULAR = Short.MIN_VALUE;
-
   private static final class Page {
-    final short[] records = new short[RECORDS_PER_PAGE * RECORD_LENGTH];
+    final ByteWriter records = new ByteWriter();
     final List<TrackState> irregularStates = new ArrayList<>();
     long lastWriteMillis;
   }
@@ -117,62 +109,48 @@ public final class StateHistory {
 
   /** Records that {@code entry} went from {@code previous} to {@code state}. */
   public void addStep(ReplicaEntry entry, TrackState previous, TrackState state, long nowMillis) {
-    if (nextRecord % RECORDS_PER_PAGE == 0 || irregularStateCount == MAX_IRREGULAR_STATE_COUNT) {
+    if (nextRecord % PAGE_BYTES == 0 || irregularStateCount == MAX_IRREGULAR_STATE_COUNT) {
       discardOldPages(nowMillis);
     }
-    if (pages[getPageIndex(nextRecord)] == null) {
+    boolean isMove = state.isMoveFrom(previous);
+    if (!isMove && irregularStateCount == MAX_IRREGULAR_STATE_COUNT) {
+      entry.lastHistoryRecord = NO_RECORD;
+      return;
+    }
+    if (nextRecord % PAGE_BYTES == 0) {
       pages[getPageIndex(nextRecord)] = sparePage == null ? new Page() : sparePage;
       sparePage = null;
     }
     Page page = getPage(nextRecord);
-    int offset = getOffset(nextRecord);
-    if (!tryWriteDifferences(previous, state, page.records, offset)) {
-      if (irregularStateCount == MAX_IRREGULAR_STATE_COUNT) {
-        entry.lastHistoryRecord = NO_RECORD;
-        return;
-      }
-      page.records[offset + TIME] = IRREGULAR;
-      page.records[offset + LATITUDE] = (short) page.irregularStates.size();
+    long link = entry.lastHistoryRecord < firstRecord ? 0 : nextRecord - entry.lastHistoryRecord;
+    page.records.writeUnsigned(link << 1 | (isMove ? 1 : 0));
+    if (isMove) {
+      previous.observation().writeChange(state.observation(), page.records);
+    } else {
+      page.records.writeUnsigned(page.irregularStates.size());
       page.irregularStates.add(previous);
       irregularStateCount++;
     }
-    long link = entry.lastHistoryRecord < firstRecord ? 0 : nextRecord - entry.lastHistoryRecord;
-    page.records[offset + LINK_HIGH] = (short) (link >> Short.SIZE);
-    page.records[offset + LINK_LOW] = (short) link;
     page.lastWriteMillis = nowMillis;
-    entry.lastHistoryRecord = nextRecord++;
+    entry.lastHistoryRecord = nextRecord;
+    int length = page.records.getLength();
+    nextRecord +=
+        (length > PAGE_BYTES - MAX_RECORD_BYTES ? PAGE_BYTES : length) - nextRecord % PAGE_BYTES;
   }
 
   /** Discards the full pages that are past retention, and makes room for one more page. */
   private void discardOldPages(long nowMillis) {
-    while (firstRecord + RECORDS_PER_PAGE <= nextRecord
-        && (nextRecord - firstRecord == (long) MAX_PAGE_COUNT * RECORDS_PER_PAGE
+    while (firstRecord + PAGE_BYTES <= nextRecord
+        && (nextRecord - firstRecord == (long) MAX_PAGE_COUNT * PAGE_BYTES
             || getPage(firstRecord).lastWriteMillis < nowMillis - RETENTION_MILLIS)) {
       Page page = getPage(firstRecord);
       irregularStateCount -= page.irregularStates.size();
       page.irregularStates.clear();
+      page.records.clear();
       sparePage = page;
       pages[getPageIndex(firstRecord)] = null;
-      firstRecord += RECORDS_PER_PAGE;
+      firstRecord += PAGE_BYTES;
     }
-  }
-
-  private static boolean tryWriteDifferences(
-      TrackState previous, TrackState state, short[] records, int offset) {
-    Observation before = previous.observation();
-    Observation after = state.observation();
-    return state.isMoveFrom(previous)
-        && tryWrite(after.time() - before.time(), records, offset + TIME)
-        && tryWrite(after.latitude() - (long) before.latitude(), records, offset + LATITUDE)
-        && tryWrite(after.longitude() - (long) before.longitude(), records, offset + LONGITUDE)
-        && tryWrite(after.altitude() - (long) before.altitude(), records, offset + ALTITUDE)
-        && tryWrite(after.speed() - (long) before.speed(), records, offset + SPEED)
-        && tryWrite(after.course() - (long) before.course(), records, offset + COURSE);
-  }
-
-  private static boolean tryWrite(long difference, short[] records, int index) {
-    records[index] = (short) difference;
-    return difference > IRREGULAR && difference <= Short.MAX_VALUE;
   }
 
   /** Returns the newest state of {@code entry} that {@code isSelected} accepts, or null. */
@@ -191,39 +169,19 @@ public final class StateHistory {
   }
 
   private TrackState getPreviousState(TrackState state, long record) {
-    TrackState irregular = findIrregularState(record);
-    return irregular == null ? subtractDifferences(state, record) : irregular;
-  }
-
-  private TrackState subtractDifferences(TrackState state, long record) {
-    short[] records = getPage(record).records;
-    int offset = getOffset(record);
-    Observation after = state.observation();
-    return state.withObservation(
-        state.version() - 1,
-        new Observation(
-            after.time() - records[offset + TIME],
-            after.latitude() - records[offset + LATITUDE],
-            after.longitude() - records[offset + LONGITUDE],
-            after.altitude() - records[offset + ALTITUDE],
-            after.speed() - records[offset + SPEED],
-            after.course() - records[offset + COURSE]));
-  }
-
-  private @Nullable TrackState findIrregularState(long record) {
-    Page page = getPage(record);
-    int offset = getOffset(record);
-    return page.records[offset + TIME] == IRREGULAR
-        ? page.irregularStates.get(page.records[offset + LATITUDE])
-        : null;
+    ByteReader reader = createReader(record);
+    return (reader.readUnsigned() & 1) != 0
+        ? state.readMove(reader, -1)
+        : getPage(record).irregularStates.get(reader.readUnsignedInt());
   }
 
   private long getLinked(long record) {
-    short[] records = getPage(record).records;
-    int offset = getOffset(record);
-    int link =
-        records[offset + LINK_HIGH] << Short.SIZE | Short.toUnsignedInt(records[offset + LINK_LOW]);
+    long link = createReader(record).readUnsigned() >> 1;
     return link == 0 ? NO_RECORD : record - link;
+  }
+
+  private ByteReader createReader(long record) {
+    return getPage(record).records.createReader((int) (record % PAGE_BYTES));
   }
 
   private Page getPage(long record) {
@@ -231,10 +189,6 @@ public final class StateHistory {
   }
 
   private static int getPageIndex(long record) {
-    return (int) (record / RECORDS_PER_PAGE % MAX_PAGE_COUNT);
-  }
-
-  private static int getOffset(long record) {
-    return (int) (record % RECORDS_PER_PAGE) * RECORD_LENGTH;
+    return (int) (record / PAGE_BYTES % MAX_PAGE_COUNT);
   }
 }

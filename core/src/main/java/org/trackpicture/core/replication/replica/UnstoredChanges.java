@@ -22,32 +22,11 @@ final class UnstoredChanges {
     indexBound = Math.max(indexBound, entry.indexBound);
     if (previous == null || !state.isMoveFrom(previous)) {
       state.writeTo(writer.writeUnsigned(entry.serialNumber << 1 | 1));
-      return;
+    } else {
+      state
+          .observation()
+          .writeChange(previous.observation(), writer.writeUnsigned(entry.serialNumber << 1));
     }
-    Observation before = previous.observation();
-    Observation after = state.observation();
-    writer
-        .writeUnsigned(entry.serialNumber << 1)
-        .writeSigned(after.time() - before.time())
-        .writeSigned(after.latitude() - (long) before.latitude())
-        .writeSigned(after.longitude() - (long) before.longitude())
-        .writeSigned(after.altitude() - (long) before.altitude())
-        .writeSigned(after.speed() - (long) before.speed())
-        .writeSigned(after.course() - (long) before.course());
-  }
-
-  /** Reads the differences of a move, and returns the state after {@code previous}. */
-  static TrackState readMove(ByteReader reader, TrackState previous) {
-    Observation before = previous.observation();
-    return previous.withObservation(
-        previous.version() + 1,
-        new Observation(
-            before.time() + reader.readSigned(),
-            (int) (before.latitude() + reader.readSigned()),
-            (int) (before.longitude() + reader.readSigned()),
-            (int) (before.altitude() + reader.readSigned()),
-            (int) (before.speed() + reader.readSigned()),
-            (int) (before.course() + reader.readSigned())));
   }
 
   int getByteCount() {

@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication.stream;
 
+import org.trackpicture.core.wire.PackedCodec;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -262,7 +263,7 @@ final class Inventory {
 
   private static long hashIdentity(TrackState state) {
     ByteWriter writer = new ByteWriter().writeString(state.id());
-    state.attributes().writeTo(writer);
+    PackedCodec.write(state.attributes(), writer);
     return Hashes.hashText(new String(writer.toByteArray(), StandardCharsets.ISO_8859_1));
   }
 
