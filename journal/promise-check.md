@@ -163,7 +163,7 @@ took 5.8 s. No test shows the misses of 5.6 and 5.8 s.
 | 4 | A tombstone forgets the positions that reach it, so an earlier alert revives the track at its own position. | Random histories, 1 in 932 | Fixed |
 | 5 | After an upgrade from 0.3.0, a sensor's new label conflicted with its old one. | Upgrade | Fixed |
 | 6 | The upgrade forgot the idempotency keys of 0.2.0. | Upgrade | Fixed |
-| 7 | A drop that arrived after a later amendment was discarded, so older claims stayed. | Random histories, 5 in 948 | Fixed, unless only alerts follow the drop (1 in 2,784), which is the documented exception for amended tracks |
+| 7 | A drop that arrived after a later amendment was discarded, so older claims stayed. | Random histories, 5 in 948 | Fixed, and later also where only alerts follow the drop (1 in 2,784) |
 | 8 | A stated decision time that a post had lowered made the repetition later, so it reversed another operator's decision. | Record: six repetitions differed by a millisecond or so | Fixed |
 | 9 | After a restart, a feed does not end a squawk's alert before its 10 minutes. | Feeds | Documented |
 | 10 | After an upgrade from 0.2.0, a late copy of a cancelled alert is raised again without a mark. | Upgrade | Fixed |

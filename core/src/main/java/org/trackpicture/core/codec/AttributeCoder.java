@@ -1,6 +1,5 @@
 package org.trackpicture.core.codec;
 
-import org.trackpicture.core.wire.PackedCodec;
 import static org.trackpicture.core.codec.Quantizers.combineContexts;
 
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Lineage;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.wire.MalformedDataException;
+import org.trackpicture.core.wire.PackedCodec;
 
 /** Codes the attributes of a new track, or those of a known track after a change. */
 final class AttributeCoder {
@@ -83,14 +83,20 @@ final class AttributeCoder {
     wholeQualityCoder =
         new RecordCoder<>(coder, sharedTextCoder, context + 1, Quality::writeTo, Quality::readFrom);
     decisionsCoder =
-        new RecordCoder<>(coder, labelCoder, context, PackedCodec::write, reader -> PackedCodec.read(reader, Decisions.class));
+        new RecordCoder<>(
+            coder,
+            labelCoder,
+            context,
+            PackedCodec::write,
+            reader -> PackedCodec.read(reader, Decisions.class));
     conflictsCoder =
         new RecordCoder<>(
             coder,
             labelCoder,
             context + 1,
             (conflicts, writer) -> writer.writeList(conflicts, PackedCodec::write),
-            reader -> List.copyOf(reader.readList(input -> PackedCodec.read(input, Conflict.class))));
+            reader ->
+                List.copyOf(reader.readList(input -> PackedCodec.read(input, Conflict.class))));
     alertsCoder =
         new RecordCoder<>(
             coder,

@@ -1,6 +1,5 @@
 package org.trackpicture.core.codec;
 
-import org.trackpicture.core.wire.PackedCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +18,7 @@ import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.wire.MalformedDataException;
+import org.trackpicture.core.wire.PackedCodec;
 
 /**
  * Codes the facts that a version carries. Nearly all follow from its view, its observation and the
@@ -66,7 +66,11 @@ final class FactsCoder {
     this.sharedTextCoder = sharedTextCoder;
     remainderCoder =
         new RecordCoder<>(
-            stream.coder, uniqueTextCoder, textContext, PackedCodec::write, reader -> PackedCodec.read(reader, TrackFacts.class));
+            stream.coder,
+            uniqueTextCoder,
+            textContext,
+            PackedCodec::write,
+            reader -> PackedCodec.read(reader, TrackFacts.class));
   }
 
   /**

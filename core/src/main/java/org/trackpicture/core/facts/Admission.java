@@ -114,7 +114,9 @@ final class Admission {
           isDeferred
               ? removal
                   .deferDrops(drop -> true)
-                  .joinFacts(TrackFacts.NONE.withDrops(heldFacts.confirmDrops().drops()))
+                  .joinFacts(
+                      TrackFacts.NONE.withDrops(
+                          heldFacts.confirmDrops(heldFacts::isInForce).drops()))
               : removal,
           false);
     }
@@ -127,6 +129,13 @@ final class Admission {
       } else if (!ending.amendments().isEmpty()) {
         // The position is not one of the dropped object.
         stated = stated.withPosition(null);
+      }
+    }
+    if (stated.events().stream().anyMatch(Event::isAlert)) {
+      // A deferred drop applies once it no longer removes the track.
+      TrackFacts facts = heldFacts.joinFacts(stated).confirmDrops(drop -> true);
+      if (TrackView.computeView(facts, settings).isLive()) {
+        stated = stated.withDrops(facts.drops());
       }
     }
     return new Admitted(

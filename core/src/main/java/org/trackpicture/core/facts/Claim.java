@@ -1,20 +1,24 @@
 package org.trackpicture.core.facts;
 
-import org.trackpicture.core.track.Description;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
-import org.trackpicture.core.wire.OneOf;
-import java.util.Comparator;
 import org.trackpicture.core.track.Field;
+import org.trackpicture.core.wire.OneOf;
 
 /**
  * What one source last stated about one field.
  *
  * @param firstKnownAtMillis the time of its first value other than unknown, or {@link #NEVER}
  */
-public record Claim(Field field, @OneOf({String.class, Domain.class, Affiliation.class, Boolean.class}) Object value, long statedAtMillis, long firstKnownAtMillis) {
+public record Claim(
+    Field field,
+    @OneOf({String.class, Domain.class, Affiliation.class, Boolean.class}) Object value,
+    long statedAtMillis,
+    long firstKnownAtMillis) {
   public static final long NEVER = Long.MAX_VALUE;
 
   static final Comparator<Claim> KEY_ORDER = Comparator.comparing(Claim::field);

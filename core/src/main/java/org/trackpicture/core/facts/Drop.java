@@ -10,7 +10,7 @@ import org.trackpicture.core.track.Origin;
  * @param origin who dropped the track and the time that they stated, or {@link Origin#NONE} if the
  *     owner has ended an earlier object with this id
  * @param isDeferred whether it would have removed a track that was amended later. It then applies
- *     only once a report follows it.
+ *     only once a report follows it, or an alert keeps the track live.
  */
 public record Drop(
     Scope scope, boolean isByOperator, long droppedAtMillis, Origin origin, boolean isDeferred) {
@@ -21,6 +21,10 @@ public record Drop(
 
   public Drop(Scope scope, boolean isByOperator, long droppedAtMillis, Origin origin) {
     this(scope, isByOperator, droppedAtMillis, origin, false);
+  }
+
+  Drop withDeferred(boolean newIsDeferred) {
+    return new Drop(scope, isByOperator, droppedAtMillis, origin, newIsDeferred);
   }
 
   Drop joinDrop(Drop other) {

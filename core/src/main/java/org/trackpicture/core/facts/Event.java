@@ -1,12 +1,12 @@
 package org.trackpicture.core.facts;
 
-import org.trackpicture.core.wire.Interned;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.wire.Interned;
 
 /**
  * An alert, or a source's request that can end one. Its key has no source, because one event can

@@ -88,7 +88,12 @@ public final class MemberState {
     return !findHiddenId(idHash).equals(change.trackId())
         ? change
         : new Restatement(
-            "", idHash, change.sourceIndex(), change.fieldMask(), change.timeMillis(), change.isReport());
+            "",
+            idHash,
+            change.sourceIndex(),
+            change.fieldMask(),
+            change.timeMillis(),
+            change.isReport());
   }
 
   @Nullable Relocation getRelocation(String trackId) {
@@ -152,8 +157,7 @@ public final class MemberState {
               change.trackId().isEmpty() ? findHiddenId(change.idHash()) : change.trackId());
       if (version != null) {
         setHiddenFacts(
-            version.id(),
-            restateClaims(getHiddenFacts(version.id()), version, List.of(change)));
+            version.id(), restateClaims(getHiddenFacts(version.id()), version, List.of(change)));
       }
     } else if (record instanceof Relocation relocation) {
       relocationsById.put(relocation.trackId(), relocation);

@@ -177,7 +177,8 @@ final class PendingBatch {
         if ((restatedMask & claim.field().getBit()) == 0
             && !claim.equals(held.findClaim(claim.field()))) {
           int fieldMask = next.getFieldMask(claim.statedAtMillis());
-          restatements.add(new Restatement(trackId, 0, index, fieldMask, claim.statedAtMillis(), false));
+          restatements.add(
+              new Restatement(trackId, 0, index, fieldMask, claim.statedAtMillis(), false));
           restatedMask |= fieldMask;
         }
       }

@@ -1,9 +1,9 @@
 package org.trackpicture.core.facts;
 
-import org.trackpicture.core.wire.Interned;
 import java.util.Comparator;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.wire.Interned;
 
 /**
  * Where a source has observed a track.
@@ -12,7 +12,11 @@ import org.trackpicture.core.track.Quality;
  * @param hasFix false for the placeholder of a track that no source has located
  */
 public record Position(
-    Observation observation, Quality quality, @Interned String source, long enteredAtMillis, boolean hasFix) {
+    Observation observation,
+    Quality quality,
+    @Interned String source,
+    long enteredAtMillis,
+    boolean hasFix) {
   /** The order in which an owner replaces positions. */
   static final Comparator<Position> TIME_ORDER =
       Comparator.comparing(Position::hasFix)

@@ -133,7 +133,7 @@ public final class Restorations {
         FactLimits.limitFacts(
             (restored.drops().stream().allMatch(presentFacts::isInForce)
                     ? presentFacts
-                    : presentFacts.confirmDrops())
+                    : presentFacts.confirmDrops(presentFacts::isInForce))
                 .joinFacts(expireNewAlerts(restored, presentFacts, nowMillis))
                 .withPosition(
                     (isAhead

@@ -6,7 +6,8 @@ import org.trackpicture.core.wire.Interned;
  * The cluster in which a fact was stated, and the id for which it was. An empty text means the
  * cluster or the track that holds the fact.
  */
-public record Scope(@Interned String cluster, @Interned String trackId) implements Comparable<Scope> {
+public record Scope(@Interned String cluster, @Interned String trackId)
+    implements Comparable<Scope> {
   public static final Scope OWN = new Scope("", "");
 
   /** Precedes a federate's name in the name of its source. No credential's name has a colon. */

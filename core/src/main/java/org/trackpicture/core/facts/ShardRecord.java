@@ -1,17 +1,24 @@
 package org.trackpicture.core.facts;
 
-import org.trackpicture.core.wire.OneOf;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.core.wire.OneOf;
 
 /**
  * A part of a shard's log that only its owner and standbys hold. A batch applies its records after
  * its states. Those of a snapshot do not depend on any state.
  */
-@OneOf({ShardRecord.HiddenFacts.class, ShardRecord.Restatement.class, ShardRecord.Relocation.class, ShardRecord.StoredKey.class, ShardRecord.CollectedId.class, ShardRecord.Floors.class, ShardRecord.Effect.class})
+@OneOf({
+  ShardRecord.HiddenFacts.class,
+  ShardRecord.Restatement.class,
+  ShardRecord.Relocation.class,
+  ShardRecord.StoredKey.class,
+  ShardRecord.CollectedId.class,
+  ShardRecord.Floors.class,
+  ShardRecord.Effect.class
+})
 public sealed interface ShardRecord {
   /**
    * The facts of a track that differ from those that its version implies.

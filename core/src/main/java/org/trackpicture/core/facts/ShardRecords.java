@@ -1,22 +1,17 @@
 package org.trackpicture.core.facts;
 
-import org.trackpicture.core.wire.PackedCodec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.ToLongFunction;
 import org.trackpicture.core.facts.ShardRecord.CollectedId;
-import org.trackpicture.core.facts.ShardRecord.Effect;
 import org.trackpicture.core.facts.ShardRecord.Floors;
-import org.trackpicture.core.facts.ShardRecord.HiddenFacts;
-import org.trackpicture.core.facts.ShardRecord.Relocation;
 import org.trackpicture.core.facts.ShardRecord.Restatement;
 import org.trackpicture.core.facts.ShardRecord.StoredKey;
-import org.trackpicture.core.track.Observation;
-import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.PackedCodec;
 
 /** Operations on lists of {@link ShardRecord}s, and their disk and wire form. */
 public final class ShardRecords {

@@ -1,11 +1,11 @@
 package org.trackpicture.core.facts;
 
-import org.trackpicture.core.wire.Interned;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Field;
+import org.trackpicture.core.wire.Interned;
 
 /**
  * What one source has stated about a track.
@@ -13,7 +13,8 @@ import org.trackpicture.core.track.Field;
  * @param lastReportAtMillis the time of its latest report other than an alert, or 0
  * @param claims in the order of their fields
  */
-public record SourceFacts(Scope scope, @Interned String source, long lastReportAtMillis, List<Claim> claims) {
+public record SourceFacts(
+    Scope scope, @Interned String source, long lastReportAtMillis, List<Claim> claims) {
   static final Comparator<SourceFacts> KEY_ORDER =
       Comparator.comparing(SourceFacts::scope).thenComparing(SourceFacts::source);
 

@@ -1,10 +1,8 @@
 package org.trackpicture.core.facts;
 
-import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.wire.Interned;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Decisions;
@@ -14,8 +12,7 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.Interned;
 
 /**
  * A track's facts as they were when its position had {@code observationTime}. They hold no
@@ -172,5 +169,4 @@ public record StoredFacts(
     return explicitFacts.sources().stream()
         .allMatch(other -> other.equals(reporter) || other.getLastActiveMillis() < minActiveMillis);
   }
-
 }

@@ -10,8 +10,6 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * Who has stated what about one track, and when. {@link #joinFacts} is commutative, associative and
@@ -139,34 +137,25 @@ public record TrackFacts(
   }
 
   /**
-   * Repeats each deferred drop that applies as an ordinary one, which no later deferral replaces.
+   * Repeats each deferred drop that {@code filter} accepts as an ordinary one, which no later
+   * deferral replaces.
    */
-  TrackFacts confirmDrops() {
-    TrackFacts facts = this;
-    for (Drop drop : drops) {
-      if (drop.isDeferred() && isInForce(drop)) {
-        Drop confirmed =
-            new Drop(drop.scope(), drop.isByOperator(), drop.droppedAtMillis(), drop.origin());
-        facts = facts.joinFacts(NONE.withDrops(List.of(confirmed)));
-      }
-    }
-    return facts;
+  TrackFacts confirmDrops(Predicate<Drop> filter) {
+    return joinDrops(filter.and(Drop::isDeferred), false, this);
   }
 
   /**
    * Returns these facts with {@link Drop#isDeferred} set in each drop that {@code filter} accepts.
    */
   TrackFacts deferDrops(Predicate<Drop> filter) {
-    TrackFacts facts = withDrops(drops.stream().filter(filter.negate()).toList());
-    for (Drop drop : drops) {
-      if (filter.test(drop)) {
-        Drop deferred =
-            new Drop(
-                drop.scope(), drop.isByOperator(), drop.droppedAtMillis(), drop.origin(), true);
-        facts = facts.joinFacts(NONE.withDrops(List.of(deferred)));
-      }
-    }
-    return facts;
+    return joinDrops(filter, true, withDrops(drops.stream().filter(filter.negate()).toList()));
+  }
+
+  private TrackFacts joinDrops(Predicate<Drop> filter, boolean isDeferred, TrackFacts base) {
+    return drops.stream()
+        .filter(filter)
+        .map(drop -> NONE.withDrops(List.of(drop.withDeferred(isDeferred))))
+        .reduce(base, TrackFacts::joinFacts);
   }
 
   /**
@@ -238,5 +227,4 @@ public record TrackFacts(
   public TrackFacts withMerges(List<MergeState> newMerges) {
     return new TrackFacts(position, sources, amendments, drops, events, newMerges);
   }
-
 }

@@ -2,15 +2,12 @@ package org.trackpicture.core.facts;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Origin;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * What a track's facts show, apart from its position. Expiry is not part of it.
@@ -101,5 +98,4 @@ public record TrackView(
         .map(Drop::origin)
         .orElse(Origin.NONE);
   }
-
 }

@@ -1,16 +1,17 @@
 package org.trackpicture.core.ingress;
 
-import org.trackpicture.core.ownership.ShardRequests;
 import java.util.List;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.SentAs;
+import org.trackpicture.core.ownership.ShardRequests;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
 /**
- * The results of a {@link Forward}. Between posts, each {@code savedAtMillis} is relative to its base time.
+ * The results of a {@link Forward}. Between posts, each {@code savedAtMillis} is relative to its
+ * base time.
  *
  * @param answersRetry whether the requests were marked as possibly sequenced
  * @param refuserNumber the sender's incarnation number if any result is a refusal, otherwise 0

@@ -1,16 +1,15 @@
 package org.trackpicture.core.ingress;
 
-import org.trackpicture.core.ownership.ShardRequests;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.Ownership;
+import org.trackpicture.core.ownership.ShardRequests;
 import org.trackpicture.core.track.Result;
 
 /**

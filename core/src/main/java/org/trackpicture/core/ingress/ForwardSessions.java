@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;

@@ -1,7 +1,5 @@
 package org.trackpicture.core.ingress;
 
-import org.trackpicture.core.ownership.ShardRequests;
-import java.util.function.BiConsumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -27,6 +26,7 @@ import org.trackpicture.core.ingress.Router.Route;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.ownership.ShardRequests;
 import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
@@ -83,7 +83,8 @@ public final class Ingress {
   /** They wait for the next poll, by which the post shows what they have saved. */
   private final ArrayDeque<ForwardAnswer> localAnswers = new ArrayDeque<>();
 
-  private BiConsumer<ShardRequests, Consumer<List<Result>>> localOwner = (requests, onResults) -> {};
+  private BiConsumer<ShardRequests, Consumer<List<Result>>> localOwner =
+      (requests, onResults) -> {};
   private long onPrimaryMillis;
   private long nextBatchId;
   private int pendingRequestCount;
@@ -111,8 +112,7 @@ public final class Ingress {
     lastRoutableMillis = new long[settings.getShardCount()];
     Arrays.fill(lastRoutableMillis, clock.getMonotonicMillis());
     messenger.registerHandler(MessageType.FORWARD_ANSWER, ForwardAnswer::readFrom, this::onAnswer);
-    messenger.registerHandler(
-        DirectCopy.Refusal.class, this::onDirectRefusal);
+    messenger.registerHandler(DirectCopy.Refusal.class, this::onDirectRefusal);
     messenger.subscribeToSessionResets(this::onSessionReset);
   }
 

@@ -1,22 +1,20 @@
 package org.trackpicture.core.ingress;
 
-import org.trackpicture.core.wire.PackedCodec;
-import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.MutableObservation;
-import java.util.HashMap;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.MutableObservation;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Receipt;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Request.Report;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
+import org.trackpicture.core.wire.PackedCodec;
 
 /**
  * Codes a report as its difference from the last one of its track, or for a new track from the last
@@ -86,7 +84,9 @@ final class RequestFormat {
     if ((header & HAS_TRACK_ID) != 0) {
       writer.writeString(report.trackId());
     }
-    report.observation().writeChange(held == null ? base.observation() : slot.getObservation(), writer);
+    report
+        .observation()
+        .writeChange(held == null ? base.observation() : slot.getObservation(), writer);
     if ((header & HAS_SOURCE) != 0) {
       writer.writeString(report.source());
     }
@@ -125,7 +125,9 @@ final class RequestFormat {
             (hasTrackId ? base.observation() : slot.getObservation()).readChange(reader),
             (header & HAS_SOURCE) != 0 ? reader.readString().intern() : base.source(),
             (header & HAS_DESCRIPTION) != 0 ? Description.readFrom(reader) : base.description(),
-            (header & HAS_QUALITY) != 0 ? Quality.readFrom(reader).getSharedInstance() : base.quality(),
+            (header & HAS_QUALITY) != 0
+                ? Quality.readFrom(reader).getSharedInstance()
+                : base.quality(),
             (header & HAS_OFFSET) != 0 ? reader.readByte() : 0,
             (header & HAS_RECEIPT) != 0 ? PackedCodec.read(reader, Receipt.class) : base.receipt());
     storeReport(slot, report, header);

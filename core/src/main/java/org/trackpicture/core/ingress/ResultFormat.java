@@ -1,15 +1,13 @@
 package org.trackpicture.core.ingress;
 
-import org.trackpicture.core.wire.PackedCodec;
 import java.util.Iterator;
-import java.util.Arrays;
-import java.util.List;
 import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
+import org.trackpicture.core.wire.PackedCodec;
 
 /**
  * The wire form of one list of results. The frequent ones are coded relative to the previous one of
@@ -92,7 +90,8 @@ final class ResultFormat {
 
   private Result readRefusal(ByteReader reader) {
     RefusalDetail base = previous.explanation();
-    long[] values = base.values().stream().mapToLong(value -> value + reader.readSigned()).toArray();
+    long[] values =
+        base.values().stream().mapToLong(value -> value + reader.readSigned()).toArray();
     return base.template().createRefusal(previous.reason(), values);
   }
 

@@ -1,8 +1,7 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.track.StateCopies;
-import java.util.BitSet;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -17,6 +16,7 @@ import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.StateCopies;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -39,7 +39,8 @@ final class RecentUpdates {
         LogBatch batch, List<TrackState> replacedStates, List<Integer> tags, long addedAtMillis) {
       this.tags = tags;
       this.batch =
-          new LogBatch(batch.index(), 0, new StateCopies(batch.states()), batch.records(), List.of());
+          new LogBatch(
+              batch.index(), 0, new StateCopies(batch.states()), batch.records(), List.of());
       this.addedAtMillis = addedAtMillis;
       StateChanges.forEachChange(
           batch.states(),

@@ -1,20 +1,16 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.track.Description;
-import org.trackpicture.core.track.Request;
-import java.util.function.UnaryOperator;
-import java.util.Iterator;
 import java.util.AbstractCollection;
-import org.trackpicture.core.track.StateCopies;
-import org.trackpicture.core.track.MutableState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
@@ -22,7 +18,11 @@ import org.trackpicture.core.facts.LegacyTracks;
 import org.trackpicture.core.facts.MemberState;
 import org.trackpicture.core.facts.ShardRecord;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.track.MutableState;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.StateCopies;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.track.TrackWeight;
 

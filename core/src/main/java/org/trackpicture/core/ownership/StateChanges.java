@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -31,7 +30,8 @@ public final class StateChanges {
       List<TrackState> states, List<TrackState> replacedStates, ChangeHandler handler) {
     for (int index = 0, replacedIndex = 0; index < states.size(); index++) {
       TrackState state = states.get(index);
-      TrackState next = replacedIndex < replacedStates.size() ? replacedStates.get(replacedIndex) : null;
+      TrackState next =
+          replacedIndex < replacedStates.size() ? replacedStates.get(replacedIndex) : null;
       boolean isPrevious =
           next != null && next.id().equals(state.id()) && next.version() < state.version();
       handler.handleChange(index, state, isPrevious ? next : null);

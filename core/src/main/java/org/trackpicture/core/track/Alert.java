@@ -1,8 +1,6 @@
 package org.trackpicture.core.track;
 
 import org.trackpicture.core.wire.Interned;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * An alert that a track shows.
@@ -32,5 +30,4 @@ public record Alert(
         validitySeconds,
         isOrderUncertain);
   }
-
 }

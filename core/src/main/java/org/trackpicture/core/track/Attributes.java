@@ -1,6 +1,5 @@
 package org.trackpicture.core.track;
 
-import org.trackpicture.core.wire.Interned;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +11,7 @@ import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.facts.StoredFacts;
 import org.trackpicture.core.facts.TrackView;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.Interned;
 
 /**
  * Everything about a version of a track except its observation. Ordinary updates share one
@@ -303,5 +301,4 @@ public record Attributes(
                 earlierExpiryMillis(),
                 clusterTimeMillis));
   }
-
 }

@@ -1,8 +1,6 @@
 package org.trackpicture.core.track;
 
 import java.util.Comparator;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * The values, those not null in {@code description}, in which {@code source} contradicts a track.
@@ -17,5 +15,4 @@ public record Conflict(String source, Description description) {
                 ? 2
                 : affiliation == Affiliation.HOSTILE || affiliation == Affiliation.FRIEND ? 0 : 1;
           });
-
 }

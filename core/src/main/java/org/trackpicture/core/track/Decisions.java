@@ -1,8 +1,6 @@
 package org.trackpicture.core.track;
 
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * The operators' decisions about a track. A null value leaves the attribute to the sensors; its
@@ -84,5 +82,4 @@ public record Decisions(
   public Origin getLastAmendment() {
     return labelOrigin.isAfter(affiliationOrigin) ? labelOrigin : affiliationOrigin;
   }
-
 }

@@ -1,8 +1,8 @@
 package org.trackpicture.core.track;
 
-import java.util.function.Function;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.ByteReader;

@@ -1,8 +1,5 @@
 package org.trackpicture.core.track;
 
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
-
 /**
  * The times that an owner records about how a version came to be. Each is 0 if it does not apply.
  *
@@ -26,5 +23,4 @@ public record Lineage(
   public Lineage withRevivedAt(long timeMillis) {
     return new Lineage(enteredAtMillis, timeMillis, earlierExpiryMillis, expiredAtMillis);
   }
-
 }

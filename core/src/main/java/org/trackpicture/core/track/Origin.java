@@ -1,11 +1,10 @@
 package org.trackpicture.core.track;
 
 import org.trackpicture.core.wire.Interned;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
 /** Who made a decision, and when, in cluster time. An empty {@code operator} means nobody known. */
-public record Origin(@Interned String operator, long decidedAtMillis) implements Comparable<Origin> {
+public record Origin(@Interned String operator, long decidedAtMillis)
+    implements Comparable<Origin> {
   public static final Origin NONE = new Origin("", 0);
 
   public boolean isAfter(Origin other) {
@@ -18,5 +17,4 @@ public record Origin(@Interned String operator, long decidedAtMillis) implements
     int order = Long.compare(decidedAtMillis, other.decidedAtMillis);
     return order != 0 ? order : operator.compareTo(other.operator);
   }
-
 }

@@ -1,9 +1,9 @@
 package org.trackpicture.core.track;
 
-import org.trackpicture.core.wire.Hashes;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.Hashes;
 
 /**
  * What a sensor states about one observation. The next observation replaces all of it.

@@ -1,8 +1,5 @@
 package org.trackpicture.core.track;
 
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
-
 /**
  * How and when a post received a report or a withdrawal.
  *
@@ -40,5 +37,4 @@ public record Receipt(Channel channel, long timeMillis) {
         : request instanceof Request.Withdrawal withdrawal
             && withdrawal.receipt().timeMillis() == 0;
   }
-
 }

@@ -1,11 +1,11 @@
 package org.trackpicture.core.track;
 
-import org.trackpicture.core.wire.Signed;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import org.trackpicture.core.wire.Signed;
 
 /**
  * The explanation of a refusal. A frequent one is a template with numbers, so that it costs a few

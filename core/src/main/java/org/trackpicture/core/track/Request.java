@@ -1,6 +1,5 @@
 package org.trackpicture.core.track;
 
-import org.trackpicture.core.wire.OneOf;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -8,9 +7,20 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.wire.OneOf;
 
 /** A validated change that a client submits. A {@code source} names a sensor. */
-@OneOf({Request.Naming.class, Request.Withdrawal.class, Request.ManualEntry.class, Request.Amendment.class, Request.Drop.class, Request.Merge.class, Request.MergeStep.class, Request.Restoration.class, Request.Facts.class})
+@OneOf({
+  Request.Naming.class,
+  Request.Withdrawal.class,
+  Request.ManualEntry.class,
+  Request.Amendment.class,
+  Request.Drop.class,
+  Request.Merge.class,
+  Request.MergeStep.class,
+  Request.Restoration.class,
+  Request.Facts.class
+})
 public sealed interface Request {
   /** The {@code operationId} of a request that needs no stored key. */
   long NO_OPERATION_ID = 0;
@@ -280,8 +290,7 @@ public sealed interface Request {
     public Drop addShownAlerts(List<Alert> alerts) {
       Set<AlertKind> kinds = new TreeSet<>(shownAlerts);
       alerts.forEach(alert -> kinds.add(alert.kind()));
-      return new Drop(
-          trackId, operationId, origin, uncertaintyMillis, kinds);
+      return new Drop(trackId, operationId, origin, uncertaintyMillis, kinds);
     }
   }
 

@@ -1,8 +1,8 @@
 package org.trackpicture.core.track;
 
-import org.trackpicture.core.wire.OneOf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.wire.OneOf;
 
 /** The answer to one {@link Request}. */
 @OneOf({Result.Saved.class, Result.Superseded.class, Result.Refused.class, Result.Unknown.class})

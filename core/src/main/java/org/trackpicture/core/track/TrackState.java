@@ -1,9 +1,9 @@
 package org.trackpicture.core.track;
 
-import org.trackpicture.core.wire.PackedCodec;
 import java.util.Objects;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.PackedCodec;
 
 /**
  * One version of one track. {@code epoch} and {@code ownerId} are those under which the version was

@@ -6,7 +6,9 @@ import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The components of one record class, in the form of {@link RecordCodec} or {@link PackedCodec}. */
+/**
+ * The components of one record class, in the form of {@link RecordCodec} or {@link PackedCodec}.
+ */
 final class RecordSchema {
   // A tag of Protocol Buffers holds the component's index plus 1 above the wire type.
   private static final int WIRE_TYPE_BITS = 3;

@@ -26,8 +26,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The encoding of one Java type. Its default value is the single byte 0. In a tagged record, a value
- * that is no varint has a length prefix.
+ * The encoding of one Java type. Its default value is the single byte 0. In a tagged record, a
+ * value that is no varint has a length prefix.
  */
 record ValueCodec(boolean isVarint, Encoder encoder, Decoder decoder) {
   static final ValueCodec TIME =
@@ -102,7 +102,8 @@ record ValueCodec(boolean isVarint, Encoder encoder, Decoder decoder) {
 
   private static ValueCodec ofUnion(Class<?>[] types, boolean isPacked) {
     List<Class<?>> typeList = List.of(types);
-    List<ValueCodec> codecs = typeList.stream().map(type -> ofClass(type, false, isPacked)).toList();
+    List<ValueCodec> codecs =
+        typeList.stream().map(type -> ofClass(type, false, isPacked)).toList();
     return new ValueCodec(
         (value, writer, context) -> {
           int index = typeList.indexOf(value.getClass());

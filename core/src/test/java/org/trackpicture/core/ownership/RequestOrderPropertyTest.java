@@ -1,6 +1,5 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.wire.PackedCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.core.ownership.SequencedTrack.SETTINGS;
 
@@ -29,6 +28,7 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.PackedCodec;
 
 /**
  * Seeded histories of every kind of request, from up to 20 sources. They avoid the admission rules
@@ -86,6 +86,32 @@ class RequestOrderPropertyTest {
     assertThat(track.submitRequest(track.createDrop(27)))
         .as("second deferred drop")
         .isInstanceOf(Result.Superseded.class);
+  }
+
+  @Test
+  void dropThatArrivesAfterALaterAmendmentAppliesOnceAnAlertKeepsTheTrackLive() {
+    SequencedTrack source = new SequencedTrack();
+    Request drop = source.createDrop(10);
+    Request alert =
+        source.createReport(
+            20,
+            SequencedTrack.SENSOR,
+            new Description(null, Affiliation.FRIEND, null, "b-a-o-tbl"),
+            Quality.NONE);
+    Request amendment = source.createAmendment(30, "ALPHA");
+    for (List<Request> order :
+        List.of(
+            List.of(drop, alert, amendment),
+            List.of(amendment, drop, alert),
+            List.of(amendment, alert, drop))) {
+      SequencedTrack track = new SequencedTrack();
+      track.submitRequest(track.createReport(1, null, "OLD NAME"));
+      order.forEach(track::submitRequest);
+
+      assertThat(SequencedTrack.hasAlert(track.getState())).as("%s", order).isTrue();
+      assertThat(track.getAttributes().label()).as("%s", order).isEmpty();
+      assertThat(track.getAttributes().getShownLabel()).isEqualTo("ALPHA");
+    }
   }
 
   @Test

@@ -1,12 +1,12 @@
 package org.trackpicture.server.fanout;
 
-import org.trackpicture.core.wire.PackedCodec;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.PackedCodec;
 
 /** Keeps the entries of the post's {@link UnsavedFactsExchange} equal to its own unsaved facts. */
 final class ContactSharing {

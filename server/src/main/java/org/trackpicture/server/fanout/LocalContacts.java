@@ -1,6 +1,5 @@
 package org.trackpicture.server.fanout;
 
-import org.trackpicture.core.wire.PackedCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -36,6 +35,7 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.PackedCodec;
 import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.post.Refusals;
 import org.trackpicture.server.task.TaskErrors;

@@ -1,9 +1,6 @@
 package org.trackpicture.core.replication.replica;
 
 import org.trackpicture.core.track.MutableState;
-import java.util.Objects;
-import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
 
 /** The newest saved state of one track in the replica. */

@@ -1,6 +1,5 @@
 package org.trackpicture.core.replication.replica;
 
-import org.trackpicture.core.track.StateCopies;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.LegacyTracks;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.ShardMap;
+import org.trackpicture.core.track.StateCopies;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -71,7 +71,8 @@ public final class ReplicaRecords {
    */
   public static Supplier<byte[]> copyShard(int shard, ShardReplica replica) {
     List<TrackState> states = new StateCopies(replica.getStates());
-    long[] serialNumbers = replica.entries.stream().mapToLong(entry -> entry.serialNumber).toArray();
+    long[] serialNumbers =
+        replica.entries.stream().mapToLong(entry -> entry.serialNumber).toArray();
     long[] indexBounds = replica.entries.stream().mapToLong(entry -> entry.indexBound).toArray();
     byte[] header = startShardRecord(RecordType.SHARD, shard, replica).toByteArray();
     return () -> {

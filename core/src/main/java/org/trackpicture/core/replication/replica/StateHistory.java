@@ -1,15 +1,14 @@
 package org.trackpicture.core.replication.replica;
 
-import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.ByteReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * The states that the replica replaced in the last seconds. A new subscriber holds such states, and

@@ -1,9 +1,7 @@
 package org.trackpicture.core.replication.replica;
 
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
 /**

@@ -1,6 +1,5 @@
 package org.trackpicture.core.replication.stream;
 
-import org.trackpicture.core.wire.PackedCodec;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,6 +24,7 @@ import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.core.wire.MalformedDataException;
+import org.trackpicture.core.wire.PackedCodec;
 
 /**
  * The live states that a subscriber holds of one shard, or a source's guesses of them, in the order
