@@ -31,8 +31,20 @@ lost post had no violation.
 | Radio wire bits per update | 37 | 78 | 60 | 60 | |
 
 Over only the first minute after the warm-up, seed 2 had 1.21 symbols per object, because about 13,000 merges start at once. With seed 102 they filled the radios
-for 150 s, which were up to 26 s behind and said so. After that a radio carried about 70 bits per update, six times as many as in `brigade`. The cause was not traced.
+for 150 s, which were up to 26 s behind and said so. After that a radio carried about 70 bits per update, six times as many as in `brigade`.
 Submit-to-shown p99 is 8 to 11 s by its definition: another source's report counts as shown only with the reporting source's next scan.
+
+## The bits of a merge
+
+The first guess was that changes of the reporting source carried facts. A count of the encoders' bits by the kind of change (seed 2, a fifth of the load,
+simulated) showed 3 bits per update for those. The cause was that each of a merge's four versions coded all merges of its track as a plain record, with
+the primary's own position. `MergeCoder` now codes them against the previous ones, and no version carries that position. The two changes were not separated.
+
+| Codec bits | Before | After |
+| --- | --- | --- |
+| A version that only advances a merge | 546 to 683 | 88 to 109 |
+| Per update, in the first 300,000 coded states, of which 17% change a merge | 106.1 | 28.3 |
+| Per update, in the next 300,000, with 4% | 39.7 | 16.8 |
 
 ## What it found
 

@@ -55,6 +55,7 @@ final class FactsCoder {
   private final int[] meanAges;
   private final TextCoder uniqueTextCoder;
   private final TextCoder sharedTextCoder;
+  private final MergeCoder mergeCoder;
   private final RecordCoder<TrackFacts> remainderCoder;
 
   FactsCoder(
@@ -64,6 +65,7 @@ final class FactsCoder {
     meanAges = stream.createLearnedArray(COUNTER_CLASS_COUNT, 0);
     this.uniqueTextCoder = uniqueTextCoder;
     this.sharedTextCoder = sharedTextCoder;
+    mergeCoder = new MergeCoder(stream, uniqueTextCoder);
     remainderCoder =
         new RecordCoder<>(
             stream.coder,
@@ -241,7 +243,8 @@ final class FactsCoder {
                 ? previous.drops()
                 : List.of(new Drop(Scope.OWN, true, dropOrigin.decidedAtMillis(), dropOrigin)),
             previous.events(),
-            previous.merges());
+            mergeCoder.codeMerges(
+                facts.merges(), previous.merges(), stream.precision.toMillis(stream.frameTime)));
     TrackFacts actual = facts.withSources(List.of());
     if (selectPart(Part.REMAINDER, 0).codeFlag(actual.equals(predicted))) {
       return predicted;

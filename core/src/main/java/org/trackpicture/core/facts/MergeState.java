@@ -1,8 +1,6 @@
 package org.trackpicture.core.facts;
 
 import java.util.Comparator;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Origin;
 
@@ -90,20 +88,6 @@ public record MergeState(
         origin,
         isSeparatedByOperator,
         primaryPosition);
-  }
-
-  /**
-   * Only an owner needs {@code primaryPosition}, so a change of it alone is no change for posts.
-   */
-  static boolean haveEqualPhases(List<MergeState> first, List<MergeState> second) {
-    return first.size() == second.size()
-        && IntStream.range(0, first.size())
-            .allMatch(
-                index ->
-                    first
-                        .get(index)
-                        .withPrimaryPosition(null)
-                        .equals(second.get(index).withPrimaryPosition(null)));
   }
 
   MergeState withPrimaryPosition(@Nullable Position position) {

@@ -185,6 +185,14 @@ public final class MergedFacts {
             .toList());
   }
 
+  /** Only an owner needs the positions of {@link #keepOwnPosition}, so no version carries them. */
+  static TrackFacts removeOwnPositions(TrackFacts facts) {
+    return facts.merges().isEmpty()
+        ? facts
+        : facts.withMerges(
+            facts.merges().stream().map(merge -> merge.withPrimaryPosition(null)).toList());
+  }
+
   private static boolean holdsFacts(MergeState merge) {
     return merge.phase() != Phase.SEPARATED;
   }

@@ -55,7 +55,7 @@ public final class TrackVersions {
     boolean keepsFacts =
         held != null
             && view.equals(before.view())
-            && MergeState.haveEqualPhases(facts.merges(), before.getMerges())
+            && MergedFacts.removeOwnPositions(facts).merges().equals(before.getMerges())
             && (position.enteredAtMillis() == 0
                 || position.enteredAtMillis() == before.lineage().enteredAtMillis())
             && (view.isLive() || facts.getDroppedAtMillis(Scope.OWN) == before.getDroppedAtMillis())
@@ -96,7 +96,8 @@ public final class TrackVersions {
 
   /** Omits the events that a newer one of the same kind has replaced, if the view permits. */
   private static StoredFacts selectCarriedFacts(
-      TrackFacts facts, TrackView view, ClusterSettings settings) {
+      TrackFacts allFacts, TrackView view, ClusterSettings settings) {
+    TrackFacts facts = MergedFacts.removeOwnPositions(allFacts);
     List<Event> events = facts.events();
     if (events.isEmpty()) {
       return StoredFacts.fromFacts(facts);
