@@ -65,9 +65,13 @@ final class MergeCoder {
 
   private MergeState codeNewMerge(MergeState actual, long timeMillis) {
     String aliasId = codeId(actual.aliasId(), 0);
+    String primaryId = codeId(actual.primaryId(), aliasId.isEmpty() ? 1 : 2);
+    if (!aliasId.isEmpty() && aliasId.compareTo(primaryId) <= 0) {
+      throw new MalformedDataException("an alias's id is not above that of its primary");
+    }
     return new MergeState(
         aliasId,
-        codeId(actual.primaryId(), aliasId.isEmpty() ? 1 : 2),
+        primaryId,
         timeMillis - selectPart(Part.AGE, 0).codeSigned(timeMillis - actual.startedAtMillis()),
         Phase.MERGING,
         Origin.NONE,
