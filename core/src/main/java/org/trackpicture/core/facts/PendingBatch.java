@@ -105,10 +105,9 @@ final class PendingBatch {
     if (!effectHashes.isEmpty() && effectHashes.contains(RequestHashes.hashRequest(request))) {
       return true;
     }
-    TrackState held = states.isEmpty() ? null : log.getTrack(request.trackId());
-    if (held == null
+    if (states.isEmpty()
         || !(request instanceof Request.Report report)
-        || report.observation().time() > held.observation().time()) {
+        || !log.hasReached(report.trackId(), report.observation())) {
       return false;
     }
     for (; indexedStateCount < states.size(); indexedStateCount++) {
@@ -116,7 +115,7 @@ final class PendingBatch {
       statesByPosition.putIfAbsent(new PositionKey(state.id(), state.observation().time()), state);
     }
     TrackState state =
-        statesByPosition.get(new PositionKey(held.id(), report.observation().time()));
+        statesByPosition.get(new PositionKey(report.trackId(), report.observation().time()));
     return state != null && RequestHashes.hasPositionOf(state, report, precision);
   }
 
@@ -126,8 +125,8 @@ final class PendingBatch {
             logFacts(Objects.requireNonNull(log.getTrack(trackId)), logged.orElse(null)));
     LogBatch batch =
         new LogBatch(log.getIndex(), log.getVersionFloor(), states, records, collectedIds);
-    states = new ArrayList<>();
-    replacedStates = new ArrayList<>();
+    replacedStates = new ArrayList<>(states.size());
+    states = new ArrayList<>(states.size());
     records = new ArrayList<>();
     collectedIds = new ArrayList<>();
     loggedFactsById.clear();

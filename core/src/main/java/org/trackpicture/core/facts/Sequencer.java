@@ -172,17 +172,10 @@ public final class Sequencer {
       return redirection;
     }
     if (held != null && report != null) {
-      Position position = verdict.position();
-      if (verdict.outcome() == Outcome.MOVES
-          && position != null
-          && request instanceof Request.Report
-          && isOrdinaryMove(held, report)) {
-        return versions.appendVersion(
-            held,
-            held.withContents(
-                position.observation(),
-                held.attributes().withQuality(position.quality().toStoredForm()),
-                false));
+      Result ordinary =
+          request instanceof Request.Report ? sequenceOrdinaryReport(held, report, verdict) : null;
+      if (ordinary != null) {
+        return ordinary;
       }
       boolean hasEvent =
           report.isAlert()
@@ -244,18 +237,34 @@ public final class Sequencer {
         TrackView.computeView(facts, settings).values().domain(), Domain.UNKNOWN);
   }
 
-  /** Nearly every report is such a move, for which the join and the view need not be computed. */
-  private boolean isOrdinaryMove(TrackState held, Request.Report report) {
+  /**
+   * Nearly every report only moves its track, or repeats or precedes such a move. The join and the
+   * view need not be computed for it. Returns null for any other report.
+   */
+  private @Nullable Result sequenceOrdinaryReport(
+      TrackState held, Request.Report report, Verdict verdict) {
     Attributes attributes = held.attributes();
-    StoredFacts hidden = memberState.getHiddenFacts(held.id());
-    return !held.dropped()
-        && !report.isAlert()
-        && !attributes.isAlert()
-        && !attributes.isWithdrawn()
-        && !attributes.isUnconfirmed()
-        && attributes.lineage().enteredAtMillis() == 0
-        && attributes.source().equals(report.source())
-        && (hidden == null ? attributes.facts() : hidden).impliesReport(report, settings);
+    StoredFacts stored =
+        Objects.requireNonNullElse(memberState.getHiddenFacts(held.id()), attributes.facts());
+    if (held.dropped()
+        || report.isAlert()
+        || attributes.isAlert()
+        || attributes.isWithdrawn()
+        || attributes.isUnconfirmed()
+        || attributes.lineage().enteredAtMillis() != 0
+        || !attributes.source().equals(report.source())
+        || !stored.impliesReport(report, settings)) {
+      return null;
+    }
+    Position position = verdict.position();
+    if (verdict.outcome() == Outcome.MOVES && position != null) {
+      Attributes moved = attributes.withQuality(position.quality().toStoredForm());
+      return versions.appendVersion(held, held.withContents(position.observation(), moved, false));
+    }
+    long time = held.observation().time();
+    return report.observation().time() <= time && stored.observationTime() < time
+        ? VersionWriter.createSuperseded(held)
+        : null;
   }
 
   private Result joinRequest(
@@ -408,10 +417,8 @@ public final class Sequencer {
 
   /** Facts only grow, so such a report is superseded in every later epoch. */
   private boolean isBehindPosition(Request request) {
-    TrackState held = log.getTrack(request.trackId());
-    return held != null
-        && request instanceof Request.Report report
-        && report.observation().time() <= held.observation().time();
+    return request instanceof Request.Report report
+        && log.hasReached(report.trackId(), report.observation());
   }
 
   /**

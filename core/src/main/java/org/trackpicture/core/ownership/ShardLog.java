@@ -1,5 +1,9 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.track.Observation;
+import java.util.Arrays;
+import java.util.AbstractList;
+import org.trackpicture.core.codec.SlotIndex;
 import java.util.AbstractCollection;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,7 +36,8 @@ public final class ShardLog {
   private static final Comparator<TrackState> SEQUENCE_ORDER =
       Comparator.comparingInt(TrackState::epoch).thenComparingLong(TrackState::version);
 
-  private final Map<String, MutableState> tracks = new LinkedHashMap<>();
+  private final List<MutableState> tracks = new ArrayList<>();
+  private final SlotIndex slotIndex = new SlotIndex(slot -> tracks.get(slot).id);
   private final MemberState memberState = new MemberState();
   private final Map<String, Integer> trackCountsBySource = new HashMap<>();
   private long index;
@@ -61,16 +66,27 @@ public final class ShardLog {
   }
 
   public @Nullable TrackState getTrack(String trackId) {
-    MutableState entry = tracks.get(trackId);
+    MutableState entry = findEntry(trackId);
     return entry == null ? null : entry.getState();
   }
 
+  /** Returns whether the track exists, and its position is as late as {@code observation}. */
+  public boolean hasReached(String trackId, Observation observation) {
+    MutableState entry = findEntry(trackId);
+    return entry != null && observation.time() <= entry.getObservation().time();
+  }
+
+  private @Nullable MutableState findEntry(String trackId) {
+    int slot = slotIndex.findSlot(trackId);
+    return slot < 0 ? null : tracks.get(slot);
+  }
+
   /** Returns a view, which creates each state when it is read. */
-  public Collection<TrackState> getTracks() {
-    return new AbstractCollection<>() {
+  public List<TrackState> getTracks() {
+    return new AbstractList<>() {
       @Override
-      public Iterator<TrackState> iterator() {
-        return tracks.values().stream().map(MutableState::getState).iterator();
+      public TrackState get(int slot) {
+        return tracks.get(slot).getState();
       }
 
       @Override
@@ -85,16 +101,18 @@ public final class ShardLog {
    * whereas those of one request would come one after another.
    */
   void prefetchTracks(List<Request> requests) {
-    @Nullable MutableState[] entries = new MutableState[requests.size()];
-    for (int index = 0; index < entries.length; index++) {
-      entries[index] = tracks.get(requests.get(index).trackId());
+    int[] slots = new int[requests.size()];
+    Arrays.setAll(slots, position -> requests.get(position).trackId().hashCode());
+    for (int position = 0; position < slots.length; position++) {
+      slots[position] = slotIndex.guessSlot(slots[position]);
     }
-    for (MutableState entry : entries) {
-      if (entry != null) {
-        Attributes attributes = entry.getAttributes();
-        Description stated = attributes.facts().stated();
-        prefetchSum += attributes.label().length() + (stated == null ? 0 : stated.getFieldMask());
-      }
+    for (int slot : slots) {
+      prefetchSum += slot < 0 ? 0 : tracks.get(slot).getVersion() + tracks.get(slot).id.length();
+    }
+    for (int slot : slots) {
+      Attributes attributes = slot < 0 ? Attributes.NONE : tracks.get(slot).getAttributes();
+      Description stated = attributes.facts().stated();
+      prefetchSum += attributes.label().length() + (stated == null ? 0 : stated.getFieldMask());
     }
   }
 
@@ -116,34 +134,43 @@ public final class ShardLog {
     index++;
   }
 
-  /** Returns the state that {@code state} replaces. */
-  private @Nullable TrackState putTrack(TrackState state) {
-    MutableState entry = tracks.get(state.id());
-    TrackState previous = entry == null ? null : entry.getState();
+  @SuppressWarnings("ReferenceEquality")
+  private void putTrack(TrackState state) {
+    MutableState entry = findEntry(state.id());
     memberState.onVersion(state);
     if (entry == null) {
-      tracks.put(state.id(), new MutableState(state));
+      slotIndex.addSlot(state.id(), tracks.size());
+      tracks.add(new MutableState(state));
+      addTrackCount(state, 1);
+      return;
     }
-    if (entry == null || entry.setState(state)) {
-      addTrackCount(previous, -1);
+    if (entry.getAttributes() != state.attributes()) {
+      addTrackCount(entry.getState(), -1);
       addTrackCount(state, 1);
     }
-    return previous;
+    entry.setState(state);
   }
 
   private void removeTrack(String trackId) {
-    addTrackCount(getTrack(trackId), -1);
-    tracks.remove(trackId);
+    int slot = slotIndex.findSlot(trackId);
+    if (slot >= 0) {
+      addTrackCount(tracks.get(slot).getState(), -1);
+      slotIndex.removeSlot(trackId, slot);
+      MutableState last = tracks.remove(tracks.size() - 1);
+      if (slot < tracks.size()) {
+        slotIndex.removeSlot(last.id, tracks.size());
+        slotIndex.addSlot(last.id, slot);
+        tracks.set(slot, last);
+      }
+    }
     memberState.removeTrack(trackId);
   }
 
-  private void addTrackCount(@Nullable TrackState state, int change) {
-    if (state != null) {
-      trackCountsBySource.merge(
-          state.attributes().source(),
-          change * TrackWeight.computeWeight(state),
-          (count, added) -> count + added == 0 ? null : count + added);
-    }
+  private void addTrackCount(TrackState state, int change) {
+    trackCountsBySource.merge(
+        state.attributes().source(),
+        change * TrackWeight.computeWeight(state),
+        (count, added) -> count + added == 0 ? null : count + added);
   }
 
   /** Takes an index without a change, so that the standby must acknowledge in the owner's epoch. */
@@ -160,9 +187,10 @@ public final class ShardLog {
   /** Returns the states that {@code batch} has replaced. */
   List<TrackState> applyBatch(LogBatch batch) {
     batch.collectedIds().forEach(this::removeTrack);
-    List<TrackState> replacedStates = new ArrayList<>();
+    List<TrackState> replacedStates = new ArrayList<>(batch.states().size());
     for (TrackState state : batch.states()) {
-      TrackState replaced = putTrack(state);
+      TrackState replaced = getTrack(state.id());
+      putTrack(state);
       if (replaced != null) {
         replacedStates.add(replaced);
       }
@@ -201,7 +229,7 @@ public final class ShardLog {
   }
 
   private void replaceTracks(UnaryOperator<TrackState> replaceState) {
-    tracks.values().forEach(entry -> entry.setState(replaceState.apply(entry.getState())));
+    tracks.forEach(entry -> entry.setState(replaceState.apply(entry.getState())));
   }
 
   private static int getNewestEpoch(Collection<TrackState> states) {

@@ -32,15 +32,13 @@ public class MutableState extends MutableObservation {
     return new TrackState(id, version, epoch, ownerId, getObservation(), attributes, isDropped);
   }
 
-  /** Returns whether {@code state} has another instance of the attributes. */
+  /** An equal reference is not written, because the collector would have to scan it. */
   @SuppressWarnings("ReferenceEquality")
-  public boolean setState(TrackState state) {
+  public void setState(TrackState state) {
     setFields(state);
-    if (attributes == state.attributes()) {
-      return false;
+    if (attributes != state.attributes()) {
+      attributes = state.attributes();
     }
-    attributes = state.attributes();
-    return true;
   }
 
   private void setFields(TrackState state) {

@@ -74,7 +74,7 @@ public record Quality(
   }
 
   public Quality withAccuracy(Accuracy newAccuracy) {
-    return new Quality(
+    return newAccuracy.equals(accuracy) ? this : new Quality(
         newAccuracy,
         validitySeconds,
         isPressureAltitude,

@@ -56,7 +56,17 @@ public final class ByteWriter {
   }
 
   public ByteWriter writeString(String value) {
-    return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+    int startLength = length;
+    writeUnsigned(value.length()).reserveBytes(value.length());
+    // A text in ASCII needs no temporary array.
+    for (int index = 0; index < value.length(); index++) {
+      if (value.charAt(index) >= 0x80) {
+        length = startLength;
+        return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+      }
+      bytes[length++] = (byte) value.charAt(index);
+    }
+    return this;
   }
 
   public <T> ByteWriter writeList(Collection<T> values, BiConsumer<T, ByteWriter> elementWriter) {

@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication.replica;
 
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.MutableState;
 import org.trackpicture.core.track.TrackState;
 
@@ -42,7 +43,7 @@ public final class ReplicaEntry extends MutableState {
     this.shard = shard;
     this.index = index;
     this.indexBound = indexBound;
-    cacheAttributes();
+    cacheAttributes(state.attributes());
   }
 
   /** Returns whether any state was an alert. It saves the cache miss of reading the attributes. */
@@ -61,17 +62,17 @@ public final class ReplicaEntry extends MutableState {
   }
 
   @Override
-  public boolean setState(TrackState state) {
-    boolean hasOtherAttributes = super.setState(state);
-    if (hasOtherAttributes) {
-      cacheAttributes();
+  @SuppressWarnings("ReferenceEquality")
+  public void setState(TrackState state) {
+    if (getAttributes() != state.attributes()) {
+      cacheAttributes(state.attributes());
     }
-    return hasOtherAttributes;
+    super.setState(state);
   }
 
-  private void cacheAttributes() {
-    hasBeenAlert |= getAttributes().isAlert();
-    isUndated = getAttributes().quality().isUndated();
+  private void cacheAttributes(Attributes attributes) {
+    hasBeenAlert |= attributes.isAlert();
+    isUndated = attributes.quality().isUndated();
   }
 
   /** Learns from the time between two observations. Missed reports weigh little. */
