@@ -89,7 +89,7 @@ public record ClusterSettings(
         && state.attributes().earlierExpiryMillis() < clusterTimeMillis - expiryMillis
         && !isKeptForReversal(state, clusterTimeMillis)
         // A request that precedes the latest removal is accepted for as long, and must find it.
-        && state.attributes().facts().facts().getLastRemovalMillis()
+        && state.attributes().facts().explicitFacts().getLastRemovalMillis()
             < clusterTimeMillis - expiryMillis;
   }
 

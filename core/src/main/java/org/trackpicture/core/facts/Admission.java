@@ -10,6 +10,8 @@ import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Kinematics;
+import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
@@ -22,14 +24,18 @@ import org.trackpicture.core.track.TrackState;
  * they stay outside the join. {@link RequestLimits} and {@link PositionRules} are applied first.
  */
 final class Admission {
+  final RequestLimits limits;
+  final PositionRules positionRules;
+  final Echoes echoes;
   private final ClusterSettings settings;
   private final Precision precision;
-  private final Echoes echoes;
 
-  Admission(ClusterSettings settings, Echoes echoes) {
+  Admission(ClusterSettings settings, PendingBatch batch, ObservationHistory history) {
     this.settings = settings;
     precision = settings.precision();
-    this.echoes = echoes;
+    limits = new RequestLimits(settings, batch);
+    positionRules = new PositionRules(settings, batch, history);
+    echoes = new Echoes(precision, history);
   }
 
   /** Returns the report that carries the position of {@code request}, or null if it has none. */
@@ -89,7 +95,7 @@ final class Admission {
     }
     Request rounded =
         request instanceof Request.Report report && canOmitOffset(report, held, heldFacts)
-            ? report.withoutOffset()
+            ? report.withTime(precision.toMillis(report.observation().time()), precision)
             : request;
     TrackFacts stated =
         RequestFacts.createFacts(rounded, settings).withPosition(verdict.position());
@@ -277,8 +283,8 @@ final class Admission {
                 && settings.isPastRetention(settings.resolveExpiry(held, nowMillis), nowMillis))
             || (position != null
                 && Objects.requireNonNull(heldFacts.position()).hasFix()
-                && !Restorations.isReachable(
-                    held, position.observation(), position.quality(), precision));
+                && !Kinematics.isReachable(
+                    held, position.observation(), position.quality().toStoredForm(), precision));
     if (!isOtherObject) {
       return ending;
     }

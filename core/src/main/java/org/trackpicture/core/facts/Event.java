@@ -76,6 +76,10 @@ public record Event(
     }
   }
 
+  static Event createRemoval(Key key, String source, Receipts receipts, long untilMillis) {
+    return new Event(key, List.of(source), receipts, untilMillis, false, Content.NONE);
+  }
+
   public boolean isAlert() {
     return key.type() == Type.ALERT;
   }

@@ -148,9 +148,8 @@ public final class LegacyTracks {
   }
 
   private static TrackState dateCancellation(TrackState state, long clusterTimeMillis) {
-    StoredFacts stored = state.attributes().facts();
-    TrackFacts facts = stored.facts();
-    for (Event event : stored.facts().events()) {
+    TrackFacts facts = state.attributes().facts().facts();
+    for (Event event : state.attributes().getEvents()) {
       if (event.key().type() == Event.Type.CANCELLATION
           && event.getStatedAtMillis() == UNDATED_MILLIS) {
         facts =
@@ -159,20 +158,25 @@ public final class LegacyTracks {
                 .joinFacts(createCancellation(clusterTimeMillis, event.receipts().firstMillis()));
       }
     }
-    return facts.equals(stored.facts())
+    return replaceFacts(state, facts);
+  }
+
+  private static TrackState replaceFacts(TrackState state, TrackFacts facts) {
+    Attributes attributes = state.attributes();
+    StoredFacts stored = StoredFacts.of(facts, attributes.facts().observationTime());
+    return stored.equals(attributes.facts())
         ? state
-        : state.withAttributes(
-            state.attributes().withFacts(StoredFacts.of(facts, stored.observationTime())));
+        : state.withAttributes(attributes.withFacts(stored));
   }
 
   /** Makes the copy of a label lapse with the first report after {@code clusterTimeMillis}. */
   private static TrackState dateLabel(
       TrackState state, ClusterSettings settings, long clusterTimeMillis) {
-    StoredFacts stored = state.attributes().facts();
-    Claim copy = stored.facts().findClaim("", Field.LABEL);
+    TrackFacts facts = state.attributes().facts().facts();
+    Claim copy = facts.findClaim("", Field.LABEL);
     long timeoutMillis = settings.getSupportTimeoutMillis();
     if (copy == null
-        || stored.facts().sources().stream()
+        || facts.sources().stream()
             .map(source -> source.findClaim(Field.LABEL))
             .noneMatch(
                 label ->
@@ -183,13 +187,7 @@ public final class LegacyTracks {
     }
     long timeMillis =
         Math.min(copy.statedAtMillis() + timeoutMillis, clusterTimeMillis - timeoutMillis);
-    return state.withAttributes(
-        state
-            .attributes()
-            .withFacts(
-                StoredFacts.of(
-                    stored.facts().joinFacts(createLabelCopy(copy.value(), timeMillis)),
-                    stored.observationTime())));
+    return replaceFacts(state, facts.joinFacts(createLabelCopy(copy.value(), timeMillis)));
   }
 
   /** Dates a drop of format 1 or a stale mark of format 2. */
@@ -382,7 +380,7 @@ public final class LegacyTracks {
   /** The latest report counts as stating every value, except a name with a stored time. */
   private TrackFacts createClaims(boolean hasAlertType, long reportedAtMillis) {
     long statedAtMillis = Math.max(observedAtMillis, enteredAtMillis);
-    TrackFacts facts = createSource(sources.get(0), reportedAtMillis, List.of());
+    TrackFacts facts = TrackFacts.ofSource(sources.get(0), reportedAtMillis, List.of());
     for (int index = 0; index < FIELDS.size(); index++) {
       Field field = FIELDS.get(index);
       boolean isHidden = field == Field.COT_TYPE && hasAlertType;
@@ -397,7 +395,7 @@ public final class LegacyTracks {
                 : statedAtMillis;
         facts =
             facts.joinFacts(
-                createSource(
+                TrackFacts.ofSource(
                     source,
                     isName ? reportedAtMillis : 0,
                     List.of(new Claim(field, value, timeMillis, SENIOR_MILLIS))));
@@ -415,14 +413,14 @@ public final class LegacyTracks {
       if (conflict != null && disputed != null) {
         facts =
             facts.joinFacts(
-                createSource(
+                TrackFacts.ofSource(
                     conflict.source(),
                     0,
                     List.of(new Claim(field, disputed, statedAtMillis, JUNIOR_MILLIS))));
       }
     }
     return isShared
-        ? facts.joinFacts(createSource("(another source)", reportedAtMillis, List.of()))
+        ? facts.joinFacts(TrackFacts.ofSource("(another source)", reportedAtMillis, List.of()))
         : facts;
   }
 
@@ -431,13 +429,7 @@ public final class LegacyTracks {
    * until that lapses.
    */
   private static TrackFacts createLabelCopy(Object label, long timeMillis) {
-    return createSource("", 0, List.of(Claim.createClaim(Field.LABEL, label, timeMillis)));
-  }
-
-  private static TrackFacts createSource(
-      String source, long lastReportAtMillis, List<Claim> claims) {
-    return TrackFacts.NONE.withSources(
-        List.of(new SourceFacts(Scope.OWN, source, lastReportAtMillis, claims)));
+    return TrackFacts.ofSource("", 0, List.of(Claim.createClaim(Field.LABEL, label, timeMillis)));
   }
 
   private Origin getDrop() {
@@ -509,15 +501,9 @@ public final class LegacyTracks {
 
   private static TrackFacts createRemoval(
       Event.Type type, long statedAtMillis, long receivedAtMillis, long untilMillis) {
-    return TrackFacts.NONE.withEvents(
-        List.of(
-            new Event(
-                new Event.Key(Scope.OWN, type, null, statedAtMillis, 0),
-                List.of(""),
-                new Event.Receipts(receivedAtMillis, 0),
-                untilMillis,
-                false,
-                Event.Content.NONE)));
+    Event.Key key = new Event.Key(Scope.OWN, type, null, statedAtMillis, 0);
+    Event.Receipts receipts = new Event.Receipts(receivedAtMillis, 0);
+    return TrackFacts.NONE.withEvents(List.of(Event.createRemoval(key, "", receipts, untilMillis)));
   }
 
   private TrackFacts createAlert(String cotType, boolean hasEnded) {

@@ -17,17 +17,11 @@ import org.trackpicture.core.track.TrackState;
  */
 public final class LocalAdmission {
   private final PendingBatch batch;
-  private final RequestLimits limits;
-  private final PositionRules positionRules;
   private final Admission admission;
 
   public LocalAdmission(ClusterSettings settings) {
-    ShardLog log = new ShardLog();
-    ObservationHistory history = new ObservationHistory();
-    batch = new PendingBatch(log, settings.precision());
-    limits = new RequestLimits(settings, log.getMemberState());
-    positionRules = new PositionRules(settings, log.getMemberState(), batch, history);
-    admission = new Admission(settings, new Echoes(settings.precision(), history));
+    batch = new PendingBatch(new ShardLog(), settings.precision());
+    admission = new Admission(settings, batch, new ObservationHistory());
   }
 
   /**
@@ -37,13 +31,13 @@ public final class LocalAdmission {
   public @Nullable TrackFacts admitRequest(
       Request request, @Nullable TrackState shown, TrackFacts shownFacts, long nowMillis) {
     Request.Report report = admission.findReport(request, nowMillis);
-    if (limits.checkRequest(request, report, shown, nowMillis) != null) {
+    if (admission.limits.checkRequest(request, report, shown, nowMillis) != null) {
       return null;
     }
     Verdict verdict =
         report == null
             ? Verdict.KEEPS
-            : positionRules.judgePosition(
+            : admission.positionRules.judgePosition(
                 shown,
                 report,
                 request instanceof Request.ManualEntry entry ? entry.origin().decidedAtMillis() : 0,

@@ -11,36 +11,24 @@ import org.trackpicture.core.track.TrackState;
 /** Gives each change of a merge a version, which carries all facts of its track. */
 final class MergeSequencer {
   private final ClusterSettings settings;
-  private final MemberState memberState;
-  private final PendingBatch batch;
   private final Admission admission;
-  private final PositionRules positionRules;
   private final VersionWriter versions;
 
-  MergeSequencer(
-      ClusterSettings settings,
-      MemberState memberState,
-      PendingBatch batch,
-      Admission admission,
-      PositionRules positionRules,
-      VersionWriter versions) {
+  MergeSequencer(ClusterSettings settings, Admission admission, VersionWriter versions) {
     this.settings = settings;
-    this.memberState = memberState;
-    this.batch = batch;
     this.admission = admission;
-    this.positionRules = positionRules;
     this.versions = versions;
   }
 
   /** {@code request} is a {@link Request.Merge} or a {@link Request.MergeStep}. */
   Result sequenceRequest(Request request, TrackState held, long nowMillis) {
-    TrackFacts facts = memberState.getFacts(held, settings.precision());
+    TrackFacts facts = versions.batch.getFacts(held);
     Result result =
         request instanceof Request.Merge decision
             ? sequenceDecision(decision, held, facts, nowMillis)
             : sequenceStep((Request.MergeStep) request, held, facts, nowMillis);
     if (result instanceof Result.Saved saved && saved.version() > held.version()) {
-      batch.addEffect(request, saved.version());
+      versions.batch.addEffect(request, saved.version());
     }
     return result;
   }
@@ -85,7 +73,7 @@ final class MergeSequencer {
     Verdict verdict =
         report == null
             ? Verdict.KEEPS
-            : positionRules.judgePosition(held, report, 0, () -> Domain.UNKNOWN);
+            : admission.positionRules.judgePosition(held, report, 0, () -> Domain.UNKNOWN);
     // The verdict's position would be rounded for a second time.
     Position position = verdict.outcome() == Outcome.MOVES ? step.facts().position() : null;
     TrackFacts added =
@@ -117,7 +105,7 @@ final class MergeSequencer {
     if (held.attributes().getMerges().isEmpty()) {
       return;
     }
-    TrackFacts facts = memberState.getFacts(held, settings.precision());
+    TrackFacts facts = versions.batch.getFacts(held);
     TrackFacts ending = MergeRules.endContradictedMerge(facts, source, held.attributes().source());
     if (!ending.merges().isEmpty()) {
       versions.showFacts(held, held, facts.joinFacts(ending));

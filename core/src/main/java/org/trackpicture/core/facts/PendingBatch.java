@@ -21,8 +21,8 @@ import org.trackpicture.core.track.TrackState;
 
 /** Applies an owner's changes to its log, and collects them for the next batch. */
 final class PendingBatch {
-  private final ShardLog log;
-  private final MemberState memberState;
+  final ShardLog log;
+  final MemberState memberState;
   private final Precision precision;
   private List<TrackState> states = new ArrayList<>();
   private List<TrackState> replacedStates = new ArrayList<>();
@@ -45,6 +45,11 @@ final class PendingBatch {
     this.log = log;
     memberState = log.getMemberState();
     this.precision = precision;
+  }
+
+  /** Returns all facts of the track whose latest version is {@code held}, if it has one. */
+  TrackFacts getFacts(@Nullable TrackState held) {
+    return held == null ? TrackFacts.NONE : memberState.getFacts(held, precision);
   }
 
   boolean hasChanges() {
@@ -82,7 +87,7 @@ final class PendingBatch {
   }
 
   void addEffect(Request request, long version) {
-    long requestHash = RequestHashes.hashRequest(request);
+    long requestHash = request.computeHash();
     effectHashes.add(requestHash);
     records.add(new Effect(requestHash, version));
   }
@@ -102,7 +107,7 @@ final class PendingBatch {
 
   /** Returns whether a copy of {@code request} can have made one of the pending versions. */
   boolean containsEffectOf(Request request) {
-    if (!effectHashes.isEmpty() && effectHashes.contains(RequestHashes.hashRequest(request))) {
+    if (!effectHashes.isEmpty() && effectHashes.contains(request.computeHash())) {
       return true;
     }
     if (states.isEmpty()
@@ -116,7 +121,7 @@ final class PendingBatch {
     }
     TrackState state =
         statesByPosition.get(new PositionKey(report.trackId(), report.observation().time()));
-    return state != null && RequestHashes.hasPositionOf(state, report, precision);
+    return state != null && state.hasPositionOf(report, precision);
   }
 
   LogBatch takeBatch() {
@@ -139,7 +144,7 @@ final class PendingBatch {
 
   /** Adds the smallest record, if any, from which a standby gets the facts of {@code version}. */
   private void logFacts(TrackState version, @Nullable StoredFacts logged) {
-    TrackFacts facts = memberState.getFacts(version, precision);
+    TrackFacts facts = getFacts(version);
     memberState.setHiddenFacts(version.id(), logged);
     TrackFacts implied = MemberState.expandFacts(logged, version, precision);
     if (facts.equals(implied)) {

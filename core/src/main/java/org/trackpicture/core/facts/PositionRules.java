@@ -56,21 +56,15 @@ final class PositionRules {
 
   private final ClusterSettings settings;
   private final Precision precision;
-  private final MemberState memberState;
   private final PendingBatch batch;
   private final UndatedObservations undatedObservations;
   private final AccuracyRounding rounding;
   private final AccuracyHysteresis hysteresis;
   private final ReportingSources reportingSources;
 
-  PositionRules(
-      ClusterSettings settings,
-      MemberState memberState,
-      PendingBatch batch,
-      ObservationHistory history) {
+  PositionRules(ClusterSettings settings, PendingBatch batch, ObservationHistory history) {
     this.settings = settings;
     precision = settings.precision();
-    this.memberState = memberState;
     this.batch = batch;
     undatedObservations = new UndatedObservations(precision, settings.expiryMillis(), history);
     rounding = new AccuracyRounding(precision);
@@ -172,7 +166,7 @@ final class PositionRules {
   private boolean followsWithdrawal(TrackState held, Request.Report report) {
     return held.attributes().isWithdrawn()
         && precision.toMillis(report.observation().time())
-            > memberState.getFacts(held, precision).getLastRemovalMillis();
+            > batch.getFacts(held).getLastRemovalMillis();
   }
 
   /**
@@ -194,14 +188,14 @@ final class PositionRules {
   private boolean isReportingSource(TrackState held, Request.Report report, boolean isReachable) {
     return report.source().equals(held.attributes().source())
         || !MergedFacts.isMerged(
-            held.attributes().facts().facts(), Scope.getAliasId(held.attributes().source()))
+            held.attributes().facts().explicitFacts(), Scope.getAliasId(held.attributes().source()))
         || !isReachable
         || reportingSources.canTakeOver(held, report);
   }
 
   private boolean hasFix(TrackState held) {
     return held.observation().hasFix(held.attributes().quality())
-        || Objects.requireNonNull(memberState.getFacts(held, precision).position()).hasFix();
+        || Objects.requireNonNull(batch.getFacts(held).position()).hasFix();
   }
 
   /**
@@ -233,7 +227,7 @@ final class PositionRules {
 
   /** Counts {@code report}, unless it is a repetition, and returns whether enough reports agree. */
   private boolean confirmRelocation(TrackState held, Request.Report report) {
-    Relocation last = memberState.getRelocation(held.id());
+    Relocation last = batch.memberState.getRelocation(held.id());
     Observation observation = report.observation();
     int reportCount = 1;
     if (last != null && last.heldTime() == held.observation().time()) {

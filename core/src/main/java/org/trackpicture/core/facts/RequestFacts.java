@@ -192,29 +192,18 @@ public final class RequestFacts {
           case CANCELLATION -> Event.Type.CANCELLATION;
           case DROP -> Event.Type.DROP;
         };
+    long statedMillis = withdrawal.timeMillis();
+    Event.Key key = new Event.Key(scope, type, withdrawal.alertKind(), statedMillis, 0);
+    Event.Receipts receipts = createReceipts(withdrawal.receipt(), statedMillis);
     return facts.withEvents(
-        List.of(
-            new Event(
-                new Event.Key(scope, type, withdrawal.alertKind(), withdrawal.timeMillis(), 0),
-                List.of(withdrawal.source()),
-                createReceipts(withdrawal.receipt(), withdrawal.timeMillis()),
-                timeMillis,
-                false,
-                Event.Content.NONE)));
+        List.of(Event.createRemoval(key, withdrawal.source(), receipts, timeMillis)));
   }
 
   static List<Event> createDropEvents(Collection<AlertKind> shownAlerts, long timeMillis) {
     return shownAlerts.stream()
         .sorted()
-        .map(
-            kind ->
-                new Event(
-                    new Event.Key(Scope.OWN, Event.Type.OPERATOR_DROP, kind, timeMillis, 0),
-                    List.of(""),
-                    new Event.Receipts(timeMillis, 0),
-                    timeMillis,
-                    false,
-                    Event.Content.NONE))
+        .map(kind -> new Event.Key(Scope.OWN, Event.Type.OPERATOR_DROP, kind, timeMillis, 0))
+        .map(key -> Event.createRemoval(key, "", new Event.Receipts(timeMillis, 0), timeMillis))
         .toList();
   }
 

@@ -23,12 +23,12 @@ final class RequestLimits {
 
   private final ClusterSettings settings;
   private final Precision precision;
-  private final MemberState memberState;
+  private final PendingBatch batch;
 
-  RequestLimits(ClusterSettings settings, MemberState memberState) {
+  RequestLimits(ClusterSettings settings, PendingBatch batch) {
     this.settings = settings;
     precision = settings.precision();
-    this.memberState = memberState;
+    this.batch = batch;
   }
 
   /** Returns the refusal of {@code request}, or null. {@code report} is its position, if any. */
@@ -107,9 +107,9 @@ final class RequestLimits {
         || (report.isAlert() && report.receipt().isFromFeed())) {
       return null;
     }
-    long endedAtMillis = memberState.getCollectedIds().findTimeMillis(report.trackId());
+    long endedAtMillis = batch.memberState.getCollectedIds().findTimeMillis(report.trackId());
     if (!report.isAlert()) {
-      endedAtMillis = Math.max(endedAtMillis, memberState.getFloors().collectedMillis());
+      endedAtMillis = Math.max(endedAtMillis, batch.memberState.getFloors().collectedMillis());
     }
     return report.getTimeMillis(precision) <= endedAtMillis
         ? Template.ENDED_TRACK.createRefusal(RefusalReason.TOO_OLD, timeMillis, endedAtMillis)
@@ -150,7 +150,7 @@ final class RequestLimits {
           amendment.setsAffiliation() ? decisions.affiliationOrigin().decidedAtMillis() : 0,
           amendment.setsLabel() ? decisions.labelOrigin().decidedAtMillis() : 0);
     }
-    TrackFacts facts = memberState.getFacts(held, precision);
+    TrackFacts facts = batch.getFacts(held);
     if (request instanceof Request.Merge) {
       return MergeRules.getOwnMerges(facts).mapToLong(merge -> merge.origin().decidedAtMillis());
     }

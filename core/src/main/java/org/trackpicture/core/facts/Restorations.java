@@ -4,12 +4,8 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Kinematics;
-import org.trackpicture.core.track.Observation;
-import org.trackpicture.core.track.Precision;
-import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 
@@ -28,7 +24,7 @@ public final class Restorations {
       TrackState state, ClusterSettings settings, long clusterTimeMillis) {
     return settings.isExpired(state, clusterTimeMillis)
         && state.attributes().earlierExpiryMillis() < clusterTimeMillis
-        && state.attributes().facts().facts().getLastRemovalMillis()
+        && state.attributes().facts().explicitFacts().getLastRemovalMillis()
             < clusterTimeMillis - settings.expiryMillis()
         && (state.attributes().getLastAmendment() == null
             || settings.isPastRetention(state, clusterTimeMillis));
@@ -207,19 +203,7 @@ public final class Restorations {
       TrackState behind, TrackState ahead, ClusterSettings settings) {
     long aheadMillis = settings.precision().toMillis(ahead.observation().time());
     return !(behind.dropped() || settings.isExpired(behind, aheadMillis))
-        || isReachable(
+        || Kinematics.isReachable(
             behind, ahead.observation(), ahead.attributes().quality(), settings.precision());
-  }
-
-  static boolean isReachable(
-      TrackState from, Observation observation, Quality quality, Precision precision) {
-    Attributes attributes = from.attributes();
-    return Kinematics.isReachable(
-        precision,
-        attributes.domain(),
-        from.observation(),
-        attributes.quality(),
-        observation,
-        quality.toStoredForm());
   }
 }

@@ -54,8 +54,6 @@ public final class Sequencer {
   private final ShardLog log;
   private final MemberState memberState;
   private final PendingBatch batch;
-  private final RequestLimits limits;
-  private final PositionRules positionRules;
   private final Admission admission;
   private final VersionWriter versions;
   private final TrackExpiry expiry;
@@ -76,15 +74,12 @@ public final class Sequencer {
     this.log = log;
     memberState = log.getMemberState();
     batch = new PendingBatch(log, precision);
-    limits = new RequestLimits(settings, memberState);
-    positionRules = new PositionRules(settings, memberState, batch, history);
-    Echoes echoes = new Echoes(precision, history);
-    admission = new Admission(settings, echoes);
+    admission = new Admission(settings, batch, history);
     TrackQuota quota = new TrackQuota(settings, log, freePictureTrackCount);
-    versions = new VersionWriter(settings, log, batch, quota, positionRules, echoes, ownerId);
+    versions = new VersionWriter(settings, batch, quota, admission, ownerId);
     versions.setEpoch(epoch);
-    expiry = new TrackExpiry(settings, log, batch, versions, quota);
-    merges = new MergeSequencer(settings, memberState, batch, admission, positionRules, versions);
+    expiry = new TrackExpiry(settings, versions);
+    merges = new MergeSequencer(settings, admission, versions);
   }
 
   public void setEpoch(int newEpoch) {
@@ -156,7 +151,7 @@ public final class Sequencer {
         && (held == null || report == null || !report.quality().startsTrack())) {
       return redirection;
     }
-    Result refusal = limits.checkRequest(request, report, held, nowMillis);
+    Result refusal = admission.limits.checkRequest(request, report, held, nowMillis);
     if (refusal != null) {
       return refusal;
     }
@@ -166,7 +161,7 @@ public final class Sequencer {
     Verdict verdict =
         report == null
             ? Verdict.KEEPS
-            : positionRules.judgePosition(
+            : admission.positionRules.judgePosition(
                 held, report, getEnteredAtMillis(request), () -> computeNextDomain(request, held));
     if (redirection != null && verdict.outcome() != Outcome.STARTS_TRACK) {
       return redirection;
@@ -195,16 +190,14 @@ public final class Sequencer {
     }
     TrackState state = Objects.requireNonNull(log.getTrack(request.trackId()));
     boolean isMoved =
-        report != null
-            && verdict.position() != null
-            && RequestHashes.hasPositionOf(state, report, precision);
+        report != null && verdict.position() != null && state.hasPositionOf(report, precision);
     if (!isMoved || !(request instanceof Request.Report) || report == null || report.isAlert()) {
       batch.addEffect(request, saved.version());
     }
     // A version for a gateway can show nothing new; see TrackVersions.
     if (held != null
         && !isMoved
-        && FederatedFacts.hasFederate(state.attributes().facts().facts())
+        && FederatedFacts.hasFederate(state.attributes().facts().explicitFacts())
         && state.dropped() == held.dropped()
         && state.attributes().view().equals(held.attributes().view())) {
       return VersionWriter.createSuperseded(state);
@@ -227,12 +220,8 @@ public final class Sequencer {
         : position == null ? 0 : position.enteredAtMillis();
   }
 
-  private TrackFacts getFacts(@Nullable TrackState held) {
-    return held == null ? TrackFacts.NONE : memberState.getFacts(held, precision);
-  }
-
   private Domain computeNextDomain(Request request, @Nullable TrackState held) {
-    TrackFacts facts = getFacts(held).joinFacts(RequestFacts.createFacts(request, settings));
+    TrackFacts facts = batch.getFacts(held).joinFacts(RequestFacts.createFacts(request, settings));
     return Objects.requireNonNullElse(
         TrackView.computeView(facts, settings).values().domain(), Domain.UNKNOWN);
   }
@@ -269,7 +258,7 @@ public final class Sequencer {
 
   private Result joinRequest(
       Request request, @Nullable TrackState held, Verdict verdict, long nowMillis) {
-    TrackFacts heldFacts = getFacts(held);
+    TrackFacts heldFacts = batch.getFacts(held);
     Admission.Admitted admitted =
         admission.admitRequest(request, held, heldFacts, verdict, nowMillis);
     TrackFacts facts = admitted == null ? heldFacts : heldFacts.joinFacts(admitted.facts());
@@ -337,7 +326,7 @@ public final class Sequencer {
   private Result sequenceRestoration(
       Request.Restoration restoration, @Nullable TrackState held, long nowMillis) {
     Restorations.Joined joined =
-        Restorations.joinStates(restoration, held, getFacts(held), settings, nowMillis);
+        Restorations.joinStates(restoration, held, batch.getFacts(held), settings, nowMillis);
     TrackState earlier = restoration.state();
     long observedAtMillis = precision.toMillis(earlier.observation().time());
     if (joined == null) {

@@ -4,7 +4,6 @@ import java.util.List;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ExpiryTime;
 import org.trackpicture.core.facts.ShardRecord.CollectedId;
-import org.trackpicture.core.ownership.ShardLog;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.Hashes;
@@ -15,30 +14,21 @@ final class TrackExpiry {
   private static final int MAX_TRACKS_PER_CALL = 2_000;
 
   private final ClusterSettings settings;
-  private final ShardLog log;
   private final PendingBatch batch;
   private final VersionWriter versions;
-  private final TrackQuota quota;
   private long firstCheckMillis = Long.MAX_VALUE;
 
-  TrackExpiry(
-      ClusterSettings settings,
-      ShardLog log,
-      PendingBatch batch,
-      VersionWriter versions,
-      TrackQuota quota) {
+  TrackExpiry(ClusterSettings settings, VersionWriter versions) {
     this.settings = settings;
-    this.log = log;
-    this.batch = batch;
+    batch = versions.batch;
     this.versions = versions;
-    this.quota = quota;
   }
 
   /** Returns false if it may have left some tracks for the next call. */
   boolean expireTracks(long clusterTimeMillis, ExpiryTime expiryTime) {
     firstCheckMillis = Math.min(firstCheckMillis, clusterTimeMillis);
     List<TrackState> dueTracks =
-        log.getTracks().stream()
+        batch.log.getTracks().stream()
             .filter(state -> isDue(state, clusterTimeMillis, expiryTime))
             .limit(MAX_TRACKS_PER_CALL)
             .toList();
@@ -60,7 +50,10 @@ final class TrackExpiry {
       } else {
         long timeMillis = expiryTime.getMillis(track);
         TrackFacts facts =
-            getFacts(track).expireAlerts(timeMillis).joinFacts(expireMerges(track, timeMillis));
+            batch
+                .getFacts(track)
+                .expireAlerts(timeMillis)
+                .joinFacts(expireMerges(track, timeMillis));
         versions.showFacts(track, track, FactLimits.limitFacts(facts, settings));
       }
     }
@@ -71,11 +64,7 @@ final class TrackExpiry {
     return track.attributes().getMerges().isEmpty()
         ? TrackFacts.NONE
         : MergeRules.expireMerges(
-            getFacts(track), timeMillis - settings.getLifetimeMillis(track.attributes()));
-  }
-
-  private TrackFacts getFacts(TrackState track) {
-    return log.getMemberState().getFacts(track, settings.precision());
+            batch.getFacts(track), timeMillis - settings.getLifetimeMillis(track.attributes()));
   }
 
   private boolean isDue(TrackState state, long clusterTimeMillis, ExpiryTime expiryTime) {
@@ -84,7 +73,7 @@ final class TrackExpiry {
       // A cancellation that made no version must still meet its alert.
       return (settings.isPastRetention(state, expiryMillis)
               && (state.isDroppedWithSource()
-                  || getFacts(state).getLastRemovalMillis()
+                  || batch.getFacts(state).getLastRemovalMillis()
                       < expiryMillis - settings.expiryMillis()))
           || (isExpiredInFuture(state, clusterTimeMillis)
               && !expiryTime.equals(ExpiryTime.UNVERIFIED));
@@ -98,7 +87,7 @@ final class TrackExpiry {
 
   /** The time is limited, so that a wrong one from an earlier clock blocks no current report. */
   private void collectTombstone(TrackState tombstone, long clusterTimeMillis) {
-    TrackFacts facts = getFacts(tombstone);
+    TrackFacts facts = batch.getFacts(tombstone);
     long endedAtMillis =
         Math.max(
             settings.precision().toMillis(tombstone.observation().time()),
@@ -109,7 +98,7 @@ final class TrackExpiry {
             clusterTimeMillis - settings.expiryMillis());
     batch.collectTombstone(tombstone);
     batch.addRecord(new CollectedId(Hashes.hashText(tombstone.id()), endedAtMillis));
-    quota.onCollected(tombstone);
+    versions.quota.onCollected(tombstone);
   }
 
   private boolean canPrecedeColdStart(TrackState state) {

@@ -1,10 +1,8 @@
 package org.trackpicture.core.facts;
 
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -46,22 +44,7 @@ final class TrackQuota {
     private long refusedAtMillis;
   }
 
-  private static final class NewTrack {
-    private final String source;
-    private final long createdAtMillis;
-    private State state = State.AWAITING_REPORT;
-
-    private NewTrack(String source, long createdAtMillis) {
-      this.source = source;
-      this.createdAtMillis = createdAtMillis;
-    }
-  }
-
-  private enum State {
-    AWAITING_REPORT,
-    OVERDUE,
-    UPDATED
-  }
+  private record NewTrack(String source, long createdAtMillis) {}
 
   private final ClusterSettings settings;
   private final ShardLog log;
@@ -71,10 +54,11 @@ final class TrackQuota {
   /** The observation time of each recent first report that a throttled source was refused. */
   private final Map<String, Long> refusedTimesById = new LinkedHashMap<>();
 
-  /** The tracks without a second version, and an earlier owner's that may have none. */
-  private final Map<String, NewTrack> newTracksById = new HashMap<>();
+  /** The tracks whose second version is not yet overdue, oldest first. */
+  private final Map<String, NewTrack> newTracksById = new LinkedHashMap<>();
 
-  private final ArrayDeque<NewTrack> recentTracks = new ArrayDeque<>();
+  /** The other tracks without a second version, and an earlier owner's that may have none. */
+  private final Map<String, SingleReportTracks> overdueById = new HashMap<>();
 
   TrackQuota(ClusterSettings settings, ShardLog log, IntSupplier freePictureTrackCount) {
     this.settings = settings;
@@ -82,9 +66,7 @@ final class TrackQuota {
     this.freePictureTrackCount = freePictureTrackCount;
     for (TrackState state : log.getTracks()) {
       if (!state.dropped() && canBeFirstVersion(state)) {
-        NewTrack track = new NewTrack(getSource(state), 0);
-        newTracksById.put(state.id(), track);
-        markOverdue(track);
+        markOverdue(state.id(), getSource(state));
       }
     }
   }
@@ -94,20 +76,21 @@ final class TrackQuota {
     return state.version() <= log.getVersionFloor() + 1;
   }
 
-  private void markOverdue(NewTrack track) {
-    track.state = State.OVERDUE;
-    overdueBySource.computeIfAbsent(track.source, unused -> new SingleReportTracks()).liveCount++;
+  private void markOverdue(String trackId, String source) {
+    SingleReportTracks overdue =
+        overdueBySource.computeIfAbsent(source, unused -> new SingleReportTracks());
+    overdue.liveCount++;
+    overdueById.put(trackId, overdue);
   }
 
   /** Returns the limit that a new {@code track} would exceed, or null. */
   RefusalDetail.@Nullable Template findExceededLimit(TrackState track, long clusterTimeMillis) {
-    while (!recentTracks.isEmpty()
-        && clusterTimeMillis - recentTracks.getFirst().createdAtMillis
-            > SECOND_REPORT_TIMEOUT_MILLIS) {
-      NewTrack oldest = recentTracks.removeFirst();
-      if (oldest.state == State.AWAITING_REPORT) {
-        markOverdue(oldest);
+    for (var oldest = newTracksById.entrySet().iterator(); oldest.hasNext(); oldest.remove()) {
+      Map.Entry<String, NewTrack> entry = oldest.next();
+      if (clusterTimeMillis - entry.getValue().createdAtMillis <= SECOND_REPORT_TIMEOUT_MILLIS) {
+        break;
       }
+      markOverdue(entry.getKey(), entry.getValue().source);
     }
     long siblingCount = settings.shardMap().getSiblingShardCount(track.id());
     long freeInShard = (long) settings.maxTracksPerShard() - log.getTracks().size();
@@ -170,21 +153,16 @@ final class TrackQuota {
   }
 
   void onCreated(TrackState state, long clusterTimeMillis) {
-    NewTrack track = new NewTrack(getSource(state), clusterTimeMillis);
-    newTracksById.put(state.id(), track);
-    recentTracks.add(track);
+    newTracksById.put(state.id(), new NewTrack(getSource(state), clusterTimeMillis));
   }
 
   void onUpdated(TrackState previous, TrackState state) {
-
-    NewTrack track = canBeFirstVersion(previous) ? newTracksById.remove(state.id()) : null;
-    if (track != null) {
-      if (track.state == State.OVERDUE) {
-        SingleReportTracks overdue = Objects.requireNonNull(overdueBySource.get(track.source));
+    if (canBeFirstVersion(previous) && newTracksById.remove(state.id()) == null) {
+      SingleReportTracks overdue = overdueById.remove(state.id());
+      if (overdue != null) {
         overdue.liveCount--;
         overdue.droppedCount += state.dropped() ? 1 : 0;
       }
-      track.state = State.UPDATED;
     }
   }
 

@@ -2,7 +2,6 @@ package org.trackpicture.core.facts;
 
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.ownership.ShardLog;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
@@ -11,29 +10,23 @@ import org.trackpicture.core.track.TrackState;
 
 /** Gives the contents of a track their version, within the quotas, and appends them to the log. */
 final class VersionWriter {
+  final PendingBatch batch;
+  final TrackQuota quota;
   private final ClusterSettings settings;
-  private final ShardLog log;
-  private final PendingBatch batch;
-  private final TrackQuota quota;
-  private final PositionRules positionRules;
-  private final Echoes echoes;
+  private final Admission admission;
   private final int ownerId;
   private int epoch;
 
   VersionWriter(
       ClusterSettings settings,
-      ShardLog log,
       PendingBatch batch,
       TrackQuota quota,
-      PositionRules positionRules,
-      Echoes echoes,
+      Admission admission,
       int ownerId) {
     this.settings = settings;
-    this.log = log;
     this.batch = batch;
     this.quota = quota;
-    this.positionRules = positionRules;
-    this.echoes = echoes;
+    this.admission = admission;
     this.ownerId = ownerId;
   }
 
@@ -71,10 +64,7 @@ final class VersionWriter {
 
   /** The track shows what its tombstone has joined meanwhile. */
   void reverseExpiry(TrackState held, long clusterTimeMillis) {
-    showFacts(
-        held,
-        settings.resolveExpiry(held, clusterTimeMillis),
-        log.getMemberState().getFacts(held, settings.precision()));
+    showFacts(held, settings.resolveExpiry(held, clusterTimeMillis), batch.getFacts(held));
   }
 
   /** Appends {@code base} with the position and the view of {@code facts}, whatever the quotas. */
@@ -95,7 +85,7 @@ final class VersionWriter {
     // floor.
     long previousVersion =
         held == null || held.dropped()
-            ? Math.max(replacedVersion, log.getVersionFloor())
+            ? Math.max(replacedVersion, batch.log.getVersionFloor())
             : replacedVersion;
     TrackState state =
         new TrackState(
@@ -107,12 +97,12 @@ final class VersionWriter {
             held == null ? contents.attributes() : recordPredecessor(held, contents),
             contents.dropped());
     if (state.dropped()) {
-      positionRules.onDropped(state.id());
+      admission.positionRules.onDropped(state.id());
     }
     if (held != null) {
       quota.onUpdated(held, state);
     }
-    echoes.onVersion(held, state);
+    admission.echoes.onVersion(held, state);
     batch.addState(held, state);
     return new Result.Saved(state.version(), epoch, ownerId, 0);
   }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.trackpicture.core.facts.RequestHashes;
 import org.trackpicture.core.facts.ShardRecord;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.track.AccuracyRounding;
@@ -108,11 +107,10 @@ final class RecentUpdates {
           if ((!entry.unmovedIndexes.get(index)
                   && request instanceof Request.Report report
                   && !report.isAlert()
-                  && RequestHashes.hasPositionOf(state, report, precision))
+                  && state.hasPositionOf(report, precision))
               || (hasEffects
                   && records.contains(
-                      new ShardRecord.Effect(
-                          RequestHashes.hashRequest(request), state.version())))) {
+                      new ShardRecord.Effect(request.computeHash(), state.version())))) {
             Request.Report located =
                 request instanceof Request.ManualEntry manual
                     ? manual.report()
@@ -127,7 +125,8 @@ final class RecentUpdates {
                     state.epoch(),
                     state.ownerId(),
                     entry.savedAtMillis,
-                    omitsPosition));
+                    omitsPosition,
+                    0));
             // A later report that rounds to the same state has the same time, and was superseded.
             break;
           }

@@ -19,6 +19,14 @@ public final class Kinematics {
 
   private Kinematics() {}
 
+  /** Returns whether the object of {@code from} can also be at {@code observation}. */
+  public static boolean isReachable(
+      TrackState from, Observation observation, Quality quality, Precision precision) {
+    Attributes held = from.attributes();
+    return isReachable(
+        precision, held.domain(), from.observation(), held.quality(), observation, quality);
+  }
+
   /** Returns whether an object of {@code domain} can be at both observations, in either order. */
   public static boolean isReachable(
       Precision precision,

@@ -74,15 +74,17 @@ public record Quality(
   }
 
   public Quality withAccuracy(Accuracy newAccuracy) {
-    return newAccuracy.equals(accuracy) ? this : new Quality(
-        newAccuracy,
-        validitySeconds,
-        isPressureAltitude,
-        isUndated,
-        cotDetail,
-        replaySpeed,
-        cachedLabelMillis,
-        startsTrack);
+    return newAccuracy.equals(accuracy)
+        ? this
+        : new Quality(
+            newAccuracy,
+            validitySeconds,
+            isPressureAltitude,
+            isUndated,
+            cotDetail,
+            replaySpeed,
+            cachedLabelMillis,
+            startsTrack);
   }
 
   public Quality withNewTrack() {

@@ -7,6 +7,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.core.wire.OneOf;
 
 /** A validated change that a client submits. A {@code source} names a sensor. */
@@ -26,6 +27,11 @@ public sealed interface Request {
   long NO_OPERATION_ID = 0;
 
   String trackId();
+
+  /** Returns a hash that is equal at every post. The text of a request has all of its values. */
+  default long computeHash() {
+    return Hashes.hashText(toString());
+  }
 
   /**
    * A sensor's observation.
@@ -101,10 +107,6 @@ public sealed interface Request {
           quality,
           (int) (timeMillis - precision.toMillis(time)),
           receipt);
-    }
-
-    public Report withoutOffset() {
-      return new Report(trackId, observation, source, description, quality, 0, receipt);
     }
 
     public Report withReceipt(Receipt newReceipt) {

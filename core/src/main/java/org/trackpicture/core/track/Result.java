@@ -48,12 +48,8 @@ public sealed interface Result {
       this(version, epoch, ownerId, savedAtMillis, omitsPosition, firstDecidedAtMillis, "");
     }
 
-    public Saved(long version, int epoch, int ownerId, long savedAtMillis, boolean omitsPosition) {
-      this(version, epoch, ownerId, savedAtMillis, omitsPosition, 0);
-    }
-
     public Saved(long version, int epoch, int ownerId, long savedAtMillis) {
-      this(version, epoch, ownerId, savedAtMillis, false);
+      this(version, epoch, ownerId, savedAtMillis, false, 0);
     }
 
     public Saved withTime(long newSavedAtMillis) {

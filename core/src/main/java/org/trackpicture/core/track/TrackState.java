@@ -60,6 +60,13 @@ public record TrackState(
     return withObservation(version + versionStep, observation.readChange(reader));
   }
 
+  /** Returns whether this is a live state that can have its position from {@code report}. */
+  public boolean hasPositionOf(Request.Report report, Precision precision) {
+    return !dropped
+        && attributes.source().equals(report.source())
+        && AccuracyRounding.canRoundTo(report, observation, precision);
+  }
+
   /** Returns whether this is a tombstone of the drop of a whole source, which has no operator. */
   public boolean isDroppedWithSource() {
     Origin drop = attributes.decisions().dropOrigin();

@@ -4,7 +4,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** A growable buffer for the variable-length encoding that messages and stored records share. */
 public final class ByteWriter {
@@ -73,14 +72,6 @@ public final class ByteWriter {
     writeUnsigned(values.size());
     for (T value : values) {
       elementWriter.accept(value, this);
-    }
-    return this;
-  }
-
-  public <T> ByteWriter writeNullable(@Nullable T value, BiConsumer<T, ByteWriter> valueWriter) {
-    writeBoolean(value != null);
-    if (value != null) {
-      valueWriter.accept(value, this);
     }
     return this;
   }
