@@ -69,6 +69,9 @@ An independent test on real processes then found seven wrong answers, which `Fed
   would have outranked the federate's later decisions.
 - A filter on an id prefix lost an aircraft, with its emergency, once an automatic merge had given it another primary. Any merged id now passes.
 - Ids were converted once per stream, so a third cluster that was added later missed amendments of its tracks. A new federate now restarts all streams.
+- A second test showed that the inherited amendment could not be withdrawn, because a clearing alone counted as a retraction. A clearing is now a statement,
+  and a revocation clears what was inherited. A clearing during an outage must reach the exporter before the alias's retraction has dropped it.
+- A cluster's own emergency did not reach a third cluster that lacked the track while a federate moved it. That position now crosses once.
 
 ## Measurements
 

@@ -138,7 +138,7 @@ final class Exporter {
     }
     ExportedTrack track =
         new ExportedTrack(
-            state.id(), statement, statement.isSupported() ? findOwnPosition(state) : null);
+            state.id(), statement, statement.isSupported() ? findPosition(state, statement, sent) : null);
     long number = sent == null ? nextNumber++ : sent.number();
     if (sent == null || !track.equals(sent.track())) {
       track.writeTo(sent == null ? null : sent.track(), writer.writeUnsigned(number));
@@ -196,10 +196,15 @@ final class Exporter {
                     || federate.markings().contains((String) claim.value()));
   }
 
-  private static @Nullable Position findOwnPosition(TrackState state) {
+  /** An imported position crosses once with an own alert, without which a third cluster has no track. */
+  private @Nullable Position findPosition(TrackState state, Statement statement, @Nullable Sent sent) {
     Attributes attributes = state.attributes();
-    return Scope.isFederateSource(attributes.source())
-        ? null
+    String origin = Scope.ofSource(attributes.source()).cluster();
+    if (!origin.isEmpty() && (!statement.hasAlert() || origin.equals(federate.name()))) {
+      return null;
+    }
+    return !origin.isEmpty() && sent != null && sent.track().position() != null
+        ? sent.track().position()
         : new Position(
             state.observation(),
             attributes.quality(),

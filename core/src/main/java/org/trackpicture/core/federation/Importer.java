@@ -213,7 +213,8 @@ final class Importer {
     for (SourceFacts claims : held.sources()) {
       if (!state.dropped()
           && claims.scope().cluster().equals(federate.name())
-          && !FederatedFacts.isRetracted(held, claims.scope())) {
+          && (!FederatedFacts.isRetracted(held, claims.scope())
+              || (federate.isRevoked() && Statement.RETRACTION.needsCorrection(held, claims.scope())))) {
         String id = claims.scope().trackId().isEmpty() ? state.id() : claims.scope().trackId();
         if (!entriesById.containsKey(id)) {
           queueEntry(entriesById.computeIfAbsent(id, Entry::new), nowMillis);
@@ -361,7 +362,7 @@ final class Importer {
                 entry.statedAtMillis,
                 cluster.settings().precision())
             .joinFacts(
-                statement.isSupported()
+                statement.isSupported() || federate.isRevoked()
                     ? statement.createCorrections(held, Scope.ofSource(source))
                     : TrackFacts.NONE));
   }

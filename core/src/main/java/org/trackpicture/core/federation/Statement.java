@@ -45,7 +45,7 @@ record Statement(
   static Statement fromFacts(TrackFacts ownFacts, TrackView ownView) {
     Decisions amended = ownView.decisions();
     return new Statement(
-        ownView.isLive() || amended.affiliation() != null || amended.label() != null,
+        ownView.isLive() || !amended.removeOwnersClearing().withDropOrigin(Origin.NONE).equals(Decisions.NONE),
         ownFacts.sources().stream()
             .anyMatch(
                 source ->
@@ -161,13 +161,18 @@ record Statement(
         return false;
       }
     }
-    Decisions amended = findDecisions(held, scope);
-    Decisions expected = findDecisions(decisions, scope);
-    return amended.affiliation() == expected.affiliation()
-        && Objects.equals(amended.label(), expected.label())
-        && findRemovedAlerts(held, scope).isEmpty()
+    return !needsCorrection(held, scope)
         && (!hasAlert()
             || held.events().stream().anyMatch(event -> event.key().scope().equals(scope)));
+  }
+
+  /** Returns whether {@code held} has an amendment or an alert that this statement lacks. */
+  boolean needsCorrection(TrackFacts held, Scope scope) {
+    Decisions amended = findDecisions(held, scope);
+    Decisions expected = findDecisions(decisions, scope);
+    return amended.affiliation() != expected.affiliation()
+        || !Objects.equals(amended.label(), expected.label())
+        || !findRemovedAlerts(held, scope).isEmpty();
   }
 
   /**

@@ -312,6 +312,38 @@ class FederationTest {
                     == Affiliation.HOSTILE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inheritedAmendmentEndsWithAClearingOrARevocation(boolean revokes) {
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    keepOnlyOrderInvariant();
+    submitReport(alpha, "p", FRIEND);
+    submitReport(alpha, "q", FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:q"));
+    amendAffiliation(bravo, "alpha:q", Affiliation.HOSTILE);
+    scheduler.runForMillis(5_000);
+    submitRequest(alpha, new Request.Merge("q", 0, createOrigin(), 0, "p"));
+    scheduler.runForMillis(20_000);
+    assertAffiliationInBothClusters("p", Affiliation.HOSTILE);
+    if (revokes) alpha.executeAdminCommand(alpha.getMachine(2), new AdminCommand.RevokeFederate("bravo"));
+    else amendAffiliation(bravo, "alpha:p", null);
+
+    waitUntil(() -> getAttributes(alpha, "p").getShownAffiliation() == Affiliation.FRIEND);
+  }
+
+  @Test
+  void ownAlertReachesAThirdClusterWhileAFederateMovesItsTrack() {
+    SimulatedCluster charlie = addCluster("charlie");
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    submitReport(bravo, "ANDROID-7", new Description(null, null, null, "b-a-o-tbl"));
+    scheduler.runForMillis(20_000);
+    submitReport(alpha, "ANDROID-7", FRIEND);
+    waitUntil(() -> getAttributes(bravo, "ANDROID-7").source().equals("federate:alpha"));
+    federateClusters(bravo, charlie, TrackFilter.ALL, Federate.Quota.DEFAULT);
+
+    waitUntil(() -> isShown(charlie, "ANDROID-7") && getAttributes(charlie, "ANDROID-7").isAlert());
+  }
+
   private void assertAffiliationInBothClusters(String trackId, Affiliation expected) {
     assertThat(getAttributes(alpha, trackId).getShownAffiliation()).isEqualTo(expected);
     assertThat(getAttributes(bravo, "alpha:" + trackId).getShownAffiliation()).isEqualTo(expected);
