@@ -6,7 +6,7 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.RecordCodec;
+import org.trackpicture.core.wire.PackedCodec;
 
 /**
  * One state of a track in the stream to a federate. It is coded against the track's previous state
@@ -39,7 +39,7 @@ record ExportedTrack(String id, Statement statement, @Nullable Position position
             | (position != null ? HAS_POSITION : 0)
             | (hasQuality ? HAS_QUALITY : 0));
     if (hasStatement) {
-      RecordCodec.write(statement, writer);
+      PackedCodec.write(statement, writer);
     }
     if (position == null) {
       return;
@@ -56,7 +56,7 @@ record ExportedTrack(String id, Statement statement, @Nullable Position position
     int flags = reader.readByte();
     Statement statement =
         previous == null || (flags & HAS_STATEMENT) != 0
-            ? RecordCodec.read(reader, Statement.class)
+            ? PackedCodec.read(reader, Statement.class)
             : previous.statement;
     if ((flags & HAS_POSITION) == 0) {
       return new ExportedTrack(id, statement, null);

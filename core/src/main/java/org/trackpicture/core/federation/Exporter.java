@@ -138,7 +138,9 @@ final class Exporter {
     }
     ExportedTrack track =
         new ExportedTrack(
-            state.id(), statement, statement.isSupported() ? findPosition(state, statement, sent) : null);
+            state.id(),
+            statement,
+            statement.isSupported() ? findPosition(state, statement, sent) : null);
     long number = sent == null ? nextNumber++ : sent.number();
     if (sent == null || !track.equals(sent.track())) {
       track.writeTo(sent == null ? null : sent.track(), writer.writeUnsigned(number));
@@ -196,8 +198,12 @@ final class Exporter {
                     || federate.markings().contains((String) claim.value()));
   }
 
-  /** An imported position crosses once with an own alert, without which a third cluster has no track. */
-  private @Nullable Position findPosition(TrackState state, Statement statement, @Nullable Sent sent) {
+  /**
+   * An imported position crosses once with an own alert, without which a third cluster has no
+   * track.
+   */
+  private @Nullable Position findPosition(
+      TrackState state, Statement statement, @Nullable Sent sent) {
     Attributes attributes = state.attributes();
     String origin = Scope.ofSource(attributes.source()).cluster();
     if (!origin.isEmpty() && (!statement.hasAlert() || origin.equals(federate.name()))) {

@@ -214,7 +214,8 @@ final class Importer {
       if (!state.dropped()
           && claims.scope().cluster().equals(federate.name())
           && (!FederatedFacts.isRetracted(held, claims.scope())
-              || (federate.isRevoked() && Statement.RETRACTION.needsCorrection(held, claims.scope())))) {
+              || (federate.isRevoked()
+                  && Statement.RETRACTION.needsCorrection(held, claims.scope())))) {
         String id = claims.scope().trackId().isEmpty() ? state.id() : claims.scope().trackId();
         if (!entriesById.containsKey(id)) {
           queueEntry(entriesById.computeIfAbsent(id, Entry::new), nowMillis);

@@ -45,7 +45,8 @@ record Statement(
   static Statement fromFacts(TrackFacts ownFacts, TrackView ownView) {
     Decisions amended = ownView.decisions();
     return new Statement(
-        ownView.isLive() || !amended.removeOwnersClearing().withDropOrigin(Origin.NONE).equals(Decisions.NONE),
+        ownView.isLive()
+            || !amended.removeOwnersClearing().withDropOrigin(Origin.NONE).equals(Decisions.NONE),
         ownFacts.sources().stream()
             .anyMatch(
                 source ->

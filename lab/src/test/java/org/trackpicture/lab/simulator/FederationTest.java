@@ -325,7 +325,8 @@ class FederationTest {
     submitRequest(alpha, new Request.Merge("q", 0, createOrigin(), 0, "p"));
     scheduler.runForMillis(20_000);
     assertAffiliationInBothClusters("p", Affiliation.HOSTILE);
-    if (revokes) alpha.executeAdminCommand(alpha.getMachine(2), new AdminCommand.RevokeFederate("bravo"));
+    if (revokes)
+      alpha.executeAdminCommand(alpha.getMachine(2), new AdminCommand.RevokeFederate("bravo"));
     else amendAffiliation(bravo, "alpha:p", null);
 
     waitUntil(() -> getAttributes(alpha, "p").getShownAffiliation() == Affiliation.FRIEND);
