@@ -4,6 +4,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +19,15 @@ final class RecordSchema {
   /** The encoding of every default value. */
   private static final byte[] ZERO = {0};
 
+  private static final Object[] NO_ARGUMENTS = {};
+
   private record Field(Method accessor, ValueCodec codec, boolean isNullable) {}
 
   private final Field[] fields;
   private final Constructor<?> constructor;
   private final boolean isPacked;
 
-  /** The default values that packed records share, once they have been read. */
+  /** The default values that packed records share, once one has been seen. */
   private final @Nullable Object[] sharedDefaults;
 
   RecordSchema(Class<?> type, boolean isPacked) {
@@ -65,7 +68,7 @@ final class RecordSchema {
     }
     for (int index = 0; index < fields.length; index++) {
       Field field = fields[index];
-      Object fieldValue = Reflection.callMethod(field.accessor, value);
+      Object fieldValue = Reflection.callMethod(field.accessor, value, NO_ARGUMENTS);
       if (fieldValue != null) {
         mask |= writeField(index, fieldValue, writer, context) ? 1 << index : 0;
       } else if (!field.isNullable) {
@@ -78,17 +81,26 @@ final class RecordSchema {
   }
 
   /** Writes nothing and returns false if an absent field has {@code value}. */
+  @SuppressWarnings("ReferenceEquality")
   private boolean writeField(int index, Object value, ByteWriter writer, PackedCodec context) {
+    boolean isNullable = fields[index].isNullable;
+    if (!isNullable
+        && (value == sharedDefaults[index] || (value instanceof List<?> list && list.isEmpty()))) {
+      return false;
+    }
     int startOffset = writer.getLength();
     if (!isPacked) {
       writer.writeUnsigned(getTag(index));
     }
     int valueOffset = writer.getLength();
     fields[index].codec.encoder().writeValue(value, writer, context);
-    if (fields[index].isNullable || !writer.hasOnlyZeroAt(valueOffset)) {
+    if (isNullable || !writer.hasOnlyZeroAt(valueOffset)) {
       return true;
     }
     writer.truncateBytes(startOffset);
+    if (isPacked && value instanceof Record && sharedDefaults[index] == null) {
+      sharedDefaults[index] = value;
+    }
     return false;
   }
 
