@@ -173,6 +173,11 @@ public final class Membership implements ClusterView {
     return localPost.getIncarnation();
   }
 
+  /** Returns the newest known incarnation of {@code postId}. */
+  public Incarnation getIncarnation(int postId) {
+    return new Incarnation(postId, localPost.getIncarnationNumber(postId));
+  }
+
   /** Returns the ids of the roster's members other than this post. */
   public List<Integer> getPeerIds() {
     return localPost.getPeerIds();

@@ -241,11 +241,6 @@ public final class SelfAssessment {
     return path != null && path.lossFraction() > JAMMED_LOSS_FRACTION / 2 && isPeerLinkFull(peerId);
   }
 
-  /** Returns whether the path to {@code peerId} has at least half of the queue of a full link. */
-  public boolean hasShortQueue(int peerId) {
-    return getQueueMillis(peerId) > FULL_QUEUE_MILLIS / 2;
-  }
-
   private boolean hasQueue(int peerId) {
     return getQueueMillis(peerId) > FULL_QUEUE_MILLIS;
   }

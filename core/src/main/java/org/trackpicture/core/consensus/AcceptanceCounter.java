@@ -4,8 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Incarnation;
@@ -39,7 +37,6 @@ final class AcceptanceCounter {
   private final LocalPost localPost;
   private final ClusterView view;
   private final Learner learner;
-  private final Set<Integer> acceptedRegisters = new TreeSet<>();
   private final Map<Integer, Tally> talliesByRegister = new HashMap<>();
 
   AcceptanceCounter(
@@ -56,40 +53,27 @@ final class AcceptanceCounter {
     messenger.registerHandler(Acceptance.class, this::onAcceptance);
   }
 
-  void onLocalAcceptance(Decree decree) {
-    if (decree.register() != Decree.ROSTER_REGISTER) {
-      acceptedRegisters.add(decree.register());
+  /** Announces the {@code request} that the local voter has accepted, once that is durable. */
+  void announceAcceptance(VoteState request) {
+    if (request.register() == Decree.ROSTER_REGISTER) {
+      return;
     }
-  }
-
-  /** Announces what {@code voter} has accepted since the last call, once that is durable. */
-  void sendAcceptances(Voter voter) {
-    for (int register : acceptedRegisters) {
-      VoteState request = voter.findAcceptRequest(register);
-      if (request == null) {
-        continue;
-      }
-      Acceptance acceptance =
-          new Acceptance(
-              localPost.getRoster().version(),
-              localPost.getIncarnation().number(),
-              KnownIncarnations.computeDigest(localPost),
-              request);
-      List<Integer> receiverIds =
-          Stream.of(toDecision(request), learner.getDecision(register))
-              .filter(Objects::nonNull)
-              .flatMap(decree -> decree.toGrant().getMemberIds().stream())
-              .distinct()
-              .filter(
-                  postId ->
-                      postId != request.promised().proposer().postId()
-                          && localPost.getRoster().isMember(postId)
-                          && !view.hasRadioEnd(postId))
-              .toList();
-      voterLog.runAfterSync(
-          () -> receiverIds.forEach(postId -> messenger.sendToMember(postId, acceptance)));
-    }
-    acceptedRegisters.clear();
+    Acceptance acceptance =
+        new Acceptance(
+            localPost.getRoster().version(),
+            localPost.getIncarnation().number(),
+            KnownIncarnations.computeDigest(localPost),
+            request);
+    List<Integer> receiverIds =
+        Stream.of(request.toDecree(), learner.getDecision(request.register()))
+            .filter(Objects::nonNull)
+            .flatMap(decree -> decree.toGrant().getMemberIds().stream())
+            .distinct()
+            .filter(postId -> postId != request.promised().proposer().postId())
+            .filter(postId -> localPost.getRoster().isMember(postId) && !view.hasRadioEnd(postId))
+            .toList();
+    voterLog.runAfterSync(
+        () -> receiverIds.forEach(postId -> messenger.sendToMember(postId, acceptance)));
   }
 
   /**
@@ -119,12 +103,7 @@ final class AcceptanceCounter {
         .entrySet()
         .removeIf(vote -> !localPost.isNewest(new Incarnation(vote.getKey(), vote.getValue())));
     if (roster.countVoters(numbersByVoter::containsKey) >= roster.getQuorumSize()) {
-      learner.learnDecision(toDecision(request));
+      learner.learnDecision(request.toDecree());
     }
-  }
-
-  private static Decree toDecision(VoteState request) {
-    return new Decree(
-        request.register(), request.instance(), Objects.requireNonNull(request.accepted()).value());
   }
 }

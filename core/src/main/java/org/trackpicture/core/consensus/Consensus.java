@@ -3,12 +3,12 @@ package org.trackpicture.core.consensus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -20,10 +20,13 @@ import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.RecordCodec;
 
@@ -41,7 +44,6 @@ public final class Consensus {
   private final Learner learner;
   private final Voter voter;
   private final VoterLog voterLog;
-  private final AcceptanceCounter acceptanceCounter;
   private final Proposer proposer;
   private final StateMerge stateMerge;
   private final DecisionRouter router;
@@ -63,9 +65,13 @@ public final class Consensus {
    */
   public Consensus(
       Clock clock,
+      RandomGenerator random,
+      Counters counters,
       ClusterSettings settings,
+      Links links,
+      Messenger messenger,
+      RecordLog recordLog,
       LocalPost localPost,
-      ConsensusFactory factory,
       Membership membership,
       GrantTable grants,
       Consumer<Decree> decisionListener,
@@ -75,16 +81,47 @@ public final class Consensus {
     this.localPost = localPost;
     this.membership = membership;
     this.grants = grants;
-    voterLog = factory.getVoterLog();
-    router = factory.createDecisionRouter();
-    learner = factory.createLearner(decisionListener.andThen(this::onDecision));
-    acceptanceCounter = factory.createAcceptanceCounter(learner);
+    voterLog = new VoterLog(clock, recordLog);
+    router = new DecisionRouter(messenger, localPost, membership);
+    learner =
+        new Learner(
+            clock,
+            settings,
+            messenger,
+            recordLog,
+            membership,
+            decisionListener.andThen(this::onDecision));
+    AcceptanceCounter acceptances =
+        new AcceptanceCounter(messenger, voterLog, localPost, membership, learner);
     voter =
-        factory.createVoter(
-            learner, acceptanceListener.andThen(acceptanceCounter::onLocalAcceptance));
-    proposer = factory.createProposer(learner, router);
-    stateMerge = factory.createStateMerge(learner, voter, this::onActivation);
-    rosterSurvey = factory.createRosterSurvey(learner, voter);
+        new Voter(
+            counters,
+            messenger,
+            recordLog,
+            voterLog,
+            localPost,
+            learner,
+            request -> {
+              acceptanceListener.accept(request.toDecree());
+              acceptances.announceAcceptance(request);
+            });
+    proposer =
+        new Proposer(clock, random, links, messenger, localPost, membership, learner, router);
+    stateMerge =
+        new StateMerge(
+            clock,
+            links,
+            messenger,
+            recordLog,
+            voterLog,
+            localPost,
+            membership,
+            learner,
+            voter,
+            this::onActivation);
+    rosterSurvey =
+        new RosterSurvey(
+            clock, random, settings, messenger, recordLog, voterLog, membership, learner, voter);
   }
 
   public Proposer getProposer() {
@@ -93,6 +130,10 @@ public final class Consensus {
 
   public RosterSurvey getRosterSurvey() {
     return rosterSurvey;
+  }
+
+  public boolean hasMergedState() {
+    return localPost.hasMergedState();
   }
 
   /** Returns whether voters with {@code disks} can finish starting without any other voter. */
@@ -143,16 +184,16 @@ public final class Consensus {
 
   /** Returns whether the local voter has accepted a roster of the history {@code baseId}. */
   public boolean hasAcceptedHistory(UUID baseId) {
+    return findAcceptedRoster()
+        .filter(roster -> roster.history().baseId().equals(baseId))
+        .isPresent();
+  }
+
+  private Optional<Roster> findAcceptedRoster() {
     return voter.getUndecidedVoteStates().stream()
-        .filter(voteState -> voteState.register() == Decree.ROSTER_REGISTER)
-        .map(VoteState::accepted)
-        .filter(Objects::nonNull)
-        .anyMatch(
-            accepted ->
-                Roster.readFrom(new ByteReader(accepted.value()))
-                    .history()
-                    .baseId()
-                    .equals(baseId));
+        .filter(state -> state.register() == Decree.ROSTER_REGISTER && state.accepted() != null)
+        .map(state -> state.toDecree().toRoster())
+        .findFirst();
   }
 
   /** {@code otherOldCount} voters have old or empty disks, and no session with this post. */
@@ -209,19 +250,17 @@ public final class Consensus {
   }
 
   /**
-   * Completes the undecided proposal for {@code shard} that the local voter has accepted, if any.
+   * Runs the prepare phase of the epoch after {@code grant}, unless this post needs none. Returns
+   * whether it could propose in one phase.
    */
-  public void completeProposal(int shard) {
-    VoteState request = voter.findAcceptRequest(Decree.getRegister(shard));
-    if (request != null && request.instance() > learner.getDecidedInstance(request.register())) {
-      proposer.repeatRequest(request);
+  public boolean prepareNextEpoch(Grant grant) {
+    int register = Decree.getRegister(grant.shard());
+    Ballot promised = voter.findPromise(register, grant.epoch() + 1);
+    if (promised == null && grant.getBallotOwner().equals(localPost.getIncarnation())) {
+      return true;
     }
-  }
-
-  /** Runs the prepare phase of {@code epoch}, unless this post's last one still holds. */
-  public void prepareEpoch(int shard, int epoch) {
-    int register = Decree.getRegister(shard);
-    proposer.prepareAbove(register, epoch, voter.findPromise(register, epoch));
+    proposer.prepareInstance(register, grant.epoch() + 1, promised);
+    return proposer.isPrepared(register);
   }
 
   /** Returns the post that probably holds the highest ballot for the epoch after {@code grant}. */
@@ -234,27 +273,6 @@ public final class Consensus {
     return proposer.isPrepared(register) ? localPost.getIncarnation() : grant.getBallotOwner();
   }
 
-  /** Returns the round that the local voter has promised another post for {@code epoch}, or 0. */
-  public int getForeignRound(int shard, int epoch) {
-    Ballot promised = voter.findPromise(Decree.getRegister(shard), epoch);
-    return promised == null || promised.proposer().equals(localPost.getIncarnation())
-        ? 0
-        : promised.round();
-  }
-
-  /** Runs the prepare phase of the votes that {@code radioId} is about to leave to this post. */
-  public void prepareStandbyReplacement(int radioId) {
-    for (Decree decision : learner.getDecisions()) {
-      if (localPost.isActive()
-          && decision.register() != Decree.ROSTER_REGISTER
-          && decision.toGrant().owner().postId() == radioId
-          && decision.toGrant().standbys().size() == 1
-          && decision.toGrant().standby().postId() != localPost.getPostId()) {
-        proposer.prepareInstance(decision.register(), decision.instance() + 1);
-      }
-    }
-  }
-
   public void runDueTasks() {
     long nowMillis = clock.getMonotonicMillis();
     if (mergeInterval.isDue(nowMillis, TimeBase.CHECK_INTERVAL_MILLIS)) {
@@ -262,13 +280,12 @@ public final class Consensus {
       unsettledEpochs.entrySet().removeIf(entry -> settleShard(entry.getKey(), entry.getValue()));
     }
     if (digestInterval.isDue(nowMillis, 2 * TimeBase.HEARTBEAT_MILLIS)) {
-      learner.sendDigests(membership.getReachability());
+      learner.exchangeDigests();
       settleRoster(nowMillis);
       rosterSurvey.runDueTasks();
     }
     proposer.runDueTasks();
     voterLog.runDueTasks(this::encodeState);
-    acceptanceCounter.sendAcceptances(voter);
   }
 
   public void restoreRecord(RecordType type, ByteReader reader) {
@@ -337,16 +354,11 @@ public final class Consensus {
 
   /** An accepted roster may be chosen, and its proposer lost before anyone else learned that. */
   private void settleRoster(long nowMillis) {
-    Optional<VoteState> accepted =
-        voter.getUndecidedVoteStates().stream()
-            .filter(
-                voteState ->
-                    voteState.register() == Decree.ROSTER_REGISTER && voteState.accepted() != null)
-            .findFirst();
+    Optional<Roster> accepted = findAcceptedRoster();
     if (accepted.isEmpty() || !localPost.isActive()) {
       rosterSettledMillis = nowMillis;
     } else if (nowMillis - rosterSettledMillis >= SETTLE_DELAY_MILLIS) {
-      proposer.prepareInstance(Decree.ROSTER_REGISTER, accepted.get().instance());
+      proposer.prepareInstance(Decree.ROSTER_REGISTER, accepted.get().version(), null);
     }
   }
 
@@ -357,7 +369,7 @@ public final class Consensus {
       return true;
     }
     if (clock.getMonotonicMillis() - activationMillis >= SETTLE_DELAY_MILLIS) {
-      proposer.prepareInstance(register, epoch);
+      proposer.prepareInstance(register, epoch, null);
     }
     return false;
   }

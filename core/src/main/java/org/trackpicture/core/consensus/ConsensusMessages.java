@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.SentAs;
-import org.trackpicture.core.wire.ByteWriter;
 
 /** The messages of package {@code consensus}, other than {@link Decree}. */
 final class ConsensusMessages {
@@ -28,16 +27,6 @@ final class ConsensusMessages {
   @SentAs(MessageType.VOTES)
   record Votes(int rosterVersion, KnownIncarnations incarnations, List<VoteState> voteStates)
       implements Message {}
-
-  /** Asks the receiver to send {@code decision} to the cluster in place of the sender. */
-  @SentAs(MessageType.BROADCAST_REQUEST)
-  record BroadcastRequest(Decree decision) implements Message {}
-
-  /**
-   * Asks the receiver to propose {@code decree}, which follows {@code previous}, for the sender.
-   */
-  @SentAs(MessageType.PROPOSAL_REQUEST)
-  record ProposalRequest(Decree decree, Decree previous) implements Message {}
 
   /** A hash of the sender's decided instances. */
   @SentAs(MessageType.DECISION_DIGEST)
@@ -82,8 +71,4 @@ final class ConsensusMessages {
       List<VoteState> voteStates,
       boolean isRolledBack)
       implements Message {}
-
-  static void writeNumbers(List<? extends Number> numbers, ByteWriter writer) {
-    writer.writeList(numbers, (number, output) -> output.writeUnsigned(number.longValue()));
-  }
 }

@@ -1,6 +1,7 @@
 package org.trackpicture.core.consensus;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -13,8 +14,7 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.cluster.LocalPost;
-import org.trackpicture.core.cluster.Reachability;
+import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.ConsensusMessages.DecisionDigest;
 import org.trackpicture.core.consensus.ConsensusMessages.DecisionQuery;
@@ -40,11 +40,12 @@ final class Learner {
   private final ClusterSettings settings;
   private final Messenger messenger;
   private final RecordLog recordLog;
-  private final LocalPost localPost;
+  private final Membership membership;
   private final Consumer<Decree> decisionListener;
   private final @Nullable Decree[] decisions;
   private final Map<Integer, Long> sentDigests = new HashMap<>();
   private final Map<Integer, Long> receivedDigests = new HashMap<>();
+  private final BitSet unqueriedRadioIds = new BitSet();
   private final long[] pairHashes;
   private Consumer<Roster> rosterConflictListener = roster -> {};
   private long rosterHash;
@@ -56,29 +57,19 @@ final class Learner {
       ClusterSettings settings,
       Messenger messenger,
       RecordLog recordLog,
-      LocalPost localPost,
+      Membership membership,
       Consumer<Decree> decisionListener) {
     this.clock = clock;
     this.settings = settings;
     this.messenger = messenger;
     this.recordLog = recordLog;
-    this.localPost = localPost;
+    this.membership = membership;
     this.decisionListener = decisionListener;
     decisions = new Decree[Decree.getRegister(settings.getShardCount())];
     pairHashes = new long[decisions.length];
     messenger.registerHandler(
         MessageType.DECISION, Decree::readFrom, (senderId, decree) -> onDecision(decree));
-    messenger.registerHandler(
-        DecisionDigest.class,
-        (senderId, message) -> {
-          receivedDigests.put(senderId, message.digest());
-          if (message.digest() != digest) {
-            messenger.sendToMember(senderId, createQuery());
-          }
-          if (isRosterDecided() && hasConflict(senderId, ROSTER_HASH_MASK)) {
-            sendRoster(senderId);
-          }
-        });
+    messenger.registerHandler(DecisionDigest.class, this::onDigest);
     messenger.registerHandler(DecisionQuery.class, this::onDecisionQuery);
 
     messenger.subscribeToSessionResets(sentDigests::remove);
@@ -87,6 +78,18 @@ final class Learner {
 
   void setRosterConflictListener(Consumer<Roster> listener) {
     rosterConflictListener = listener;
+  }
+
+  private void onDigest(int senderId, DecisionDigest message) {
+    receivedDigests.put(senderId, message.digest());
+    if (message.digest() != digest && membership.isRadio(senderId)) {
+      unqueriedRadioIds.set(senderId);
+    } else if (message.digest() != digest) {
+      messenger.sendToMember(senderId, createQuery());
+    }
+    if (isRosterDecided() && hasConflict(senderId, ROSTER_HASH_MASK)) {
+      sendRoster(senderId);
+    }
   }
 
   /** After a rollback that no disk reveals, one version of the roster can be decided twice. */
@@ -104,7 +107,7 @@ final class Learner {
   private void onDecisionQuery(int senderId, DecisionQuery query) {
     // Every post has at least version 1, which no quorum has decided.
     int senderVersion = Math.max(1, query.instances().get(Decree.ROSTER_REGISTER));
-    if (!isRosterDecided() && localPost.getRoster().version() > senderVersion) {
+    if (!isRosterDecided() && membership.getRoster().version() > senderVersion) {
       sendRoster(senderId);
     }
     getNewerDecisions(query).forEach(decree -> messenger.sendToMember(senderId, decree));
@@ -112,11 +115,11 @@ final class Learner {
 
   /** After the loss of a disk, the roster that this post started with is in no stored decision. */
   private boolean isRosterDecided() {
-    return getDecidedInstance(Decree.ROSTER_REGISTER) == localPost.getRoster().version();
+    return getDecidedInstance(Decree.ROSTER_REGISTER) == membership.getRoster().version();
   }
 
   private void sendRoster(int peerId) {
-    messenger.sendToMember(peerId, Decree.fromRoster(localPost.getRoster()));
+    messenger.sendToMember(peerId, Decree.fromRoster(membership.getRoster()));
   }
 
   /** {@code register} can come from a peer, so it is checked. */
@@ -191,7 +194,7 @@ final class Learner {
    * again, in order.
    */
   private boolean isAheadOfRoster(Decree decree) {
-    Roster roster = localPost.getRoster();
+    Roster roster = membership.getRoster();
     return decree.register() != Decree.ROSTER_REGISTER
         && (Collections.max(decree.toGrant().getMemberIds()) >= roster.posts().size()
             || Eras.getEra(decree.instance()) > Eras.getEra(roster.version()));
@@ -226,7 +229,7 @@ final class Learner {
    * no post ever votes on an epoch of one era under the roster of another.
    */
   void applyFenceGrants() {
-    int era = Eras.getEra(localPost.getRoster().version());
+    int era = Eras.getEra(membership.getRoster().version());
     for (int shard = 0; shard < settings.getShardCount(); shard++) {
       if (getDecidedInstance(Decree.getRegister(shard)) < Eras.getFirstInstance(era)) {
         restoreDecision(Decree.fromGrant(Eras.createFenceGrant(shard, era)));
@@ -237,21 +240,29 @@ final class Learner {
   /** Returns whether {@code rosterVersion} equals ours. If not, the side that is behind learns. */
   boolean reconcileRoster(int peerId, int rosterVersion) {
 
-    if (rosterVersion > localPost.getRoster().version()) {
+    if (rosterVersion > membership.getRoster().version()) {
       messenger.sendToMember(peerId, createQuery());
-    } else if (rosterVersion < localPost.getRoster().version()) {
+    } else if (rosterVersion < membership.getRoster().version()) {
       sendRoster(peerId);
     }
-    return rosterVersion == localPost.getRoster().version();
+    return rosterVersion == membership.getRoster().version();
   }
 
-  void sendDigests(Reachability reachability) {
+  /** Radios are queried one at a time, because after a partition each would send every grant. */
+  void exchangeDigests() {
+    for (int radioId : unqueriedRadioIds.stream().toArray()) {
+      unqueriedRadioIds.clear(radioId);
+      if (receivedDigests.getOrDefault(radioId, digest) != digest) {
+        messenger.sendToMember(radioId, createQuery());
+        break;
+      }
+    }
     // The proposer's broadcast normally arrives first, so digests wait until decisions pause.
     if (clock.getMonotonicMillis() - lastDecisionMillis < TimeBase.ROUND_TRIP_BOUND_MILLIS) {
       return;
     }
-    for (int peerId : localPost.getPeerIds()) {
-      if (reachability.isHeardNeighbour(peerId)
+    for (int peerId : membership.getPeerIds()) {
+      if (membership.getReachability().isHeardNeighbour(peerId)
           && !Objects.equals(sentDigests.put(peerId, digest), digest)) {
         messenger.sendDeferredMessage(peerId, new DecisionDigest(digest));
       }

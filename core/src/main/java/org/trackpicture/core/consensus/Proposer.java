@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -15,7 +14,6 @@ import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposal;
-import org.trackpicture.core.consensus.ConsensusMessages.ProposalRequest;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposals;
 import org.trackpicture.core.consensus.ConsensusMessages.Votes;
 import org.trackpicture.core.host.Clock;
@@ -26,9 +24,6 @@ import org.trackpicture.core.messaging.Messenger;
 public final class Proposer {
   private static final long MIN_RETRY_MILLIS = 300;
   private static final int MAX_BACKOFF_FACTOR = 6;
-
-  /** Two phases between geostationary posts, and the way there and back. */
-  private static final long DELEGATE_TIMEOUT_MILLIS = 3_500;
 
   private enum Phase {
     BACKING_OFF,
@@ -58,10 +53,9 @@ public final class Proposer {
     /** Whether the first voters have failed to make a quorum in time. */
     private boolean needsAllVoters;
 
-    /** Whether only {@link #prepareAbove} has asked for it. A rejection then suspends it. */
-    private boolean isSpeculative = true;
-
+    /** Without a value of its own, a rejected attempt would only defeat a running vote. */
     private boolean isSuspended;
+
     private long dueMillis;
 
     private Attempt(VoteState request) {
@@ -99,8 +93,6 @@ public final class Proposer {
     this.router = router;
     voterSelector = new VoterSelector(links, membership);
     messenger.registerHandler(Votes.class, this::onVotes);
-    messenger.registerHandler(
-        ProposalRequest.class, (senderId, request) -> onProposalRequest(request));
   }
 
   /**
@@ -108,7 +100,7 @@ public final class Proposer {
    * prepare phase; at most one incarnation may pass true for an instance, and only once.
    */
   public void proposeDecree(Decree decree, boolean ownsFirstBallot) {
-    Attempt attempt = getAttempt(decree.register(), decree.instance());
+    Attempt attempt = resumeAttempt(decree.register(), decree.instance());
     attempt.ownValue = decree.value();
     if (attempt.phase == Phase.PREPARED || (ownsFirstBallot && attempt.highestRound == 0)) {
       startPhase(attempt, attempt.request.promised(), decree.value());
@@ -116,48 +108,11 @@ public final class Proposer {
   }
 
   /**
-   * Proposes {@code decree} through {@code delegateId} if that is faster than this post's own link,
-   * and by itself if no decision follows. Any post may propose any value, so this needs no trust.
+   * Runs the prepare phase without a value, and again if {@code promised} has defeated it. A value
+   * that it finds is carried to a decision. A rejected attempt continues only after another call.
    */
-  public void proposeDecreeThrough(Decree decree, int delegateId) {
-    proposeDecree(decree, false);
-    Attempt attempt = getAttempt(decree.register(), decree.instance());
-    Decree previous = learner.getDecision(decree.register());
-    skipRelayRound(attempt);
-    if (attempt.phase == Phase.BACKING_OFF
-        && previous != null
-        && voterSelector.isFasterThrough(delegateId)) {
-      attempt.dueMillis = clock.getMonotonicMillis() + DELEGATE_TIMEOUT_MILLIS;
-      messenger.sendToMember(delegateId, new ProposalRequest(decree, previous));
-    }
-  }
-
-  /** Returns whether {@link #proposeDecreeThrough} would leave the vote to {@code delegateId}. */
-  public boolean isFasterThrough(int delegateId) {
-    return voterSelector.isFasterThrough(delegateId);
-  }
-
-  private void onProposalRequest(ProposalRequest request) {
-    learner.learnDecision(request.previous());
-    Decree decree = request.decree();
-    if (localPost.isActive()
-        && learner.getDecidedInstance(decree.register()) == decree.instance() - 1) {
-      proposeDecree(decree, false);
-    }
-  }
-
-  /** Runs the prepare phase without a value. A value that it finds is carried to a decision. */
-  public void prepareInstance(int register, int instance) {
-    getAttempt(register, instance);
-  }
-
-  /**
-   * Like {@link #prepareInstance}, but repeats a prepare phase that {@code promised} has defeated.
-   * A rejected one is repeated only after another call, because it would defeat a running vote.
-   */
-  void prepareAbove(int register, int instance, @Nullable Ballot promised) {
+  void prepareInstance(int register, int instance, @Nullable Ballot promised) {
     Attempt attempt = resumeAttempt(register, instance);
-    skipRelayRound(attempt);
     if (promised != null && promised.compareTo(attempt.request.promised()) > 0) {
       attempt.highestRound = Math.max(attempt.highestRound, promised.round());
       if (attempt.phase == Phase.PREPARED) {
@@ -167,20 +122,8 @@ public final class Proposer {
     }
   }
 
-  /**
-   * Sends another proposer's accept {@code request} again, unless this post has an attempt of its
-   * own. For the voters it is a duplicate, so it needs no prepare phase and defeats no ballot.
-   */
-  void repeatRequest(VoteState request) {
-    Attempt attempt = getAttempt(request.register(), request.instance());
-    if (attempt.phase == Phase.BACKING_OFF && attempt.highestRound == 0) {
-      attempt.highestRound = Math.max(1, request.promised().round());
-      startPhase(attempt, request.promised(), Objects.requireNonNull(request.accepted()).value());
-    }
-  }
-
   /** Returns whether a quorum has promised this post's ballot and has accepted no value. */
-  public boolean isPrepared(int register) {
+  boolean isPrepared(int register) {
     Attempt attempt = attempts.get(register);
     return attempt != null && attempt.phase == Phase.PREPARED;
   }
@@ -215,19 +158,6 @@ public final class Proposer {
               messenger.sendToMember(
                   voterId, new Proposals(localPost.getRoster().version(), digest, proposals)));
     }
-  }
-
-  /** A radio's new relay prepares round 1 without a request. */
-  private void skipRelayRound(Attempt attempt) {
-    if (membership.isRadio(localPost.getPostId())) {
-      attempt.highestRound = Math.max(1, attempt.highestRound);
-    }
-  }
-
-  private Attempt getAttempt(int register, int instance) {
-    Attempt attempt = resumeAttempt(register, instance);
-    attempt.isSpeculative = false;
-    return attempt;
   }
 
   private Attempt resumeAttempt(int register, int instance) {
@@ -304,7 +234,7 @@ public final class Proposer {
       attempt.highestRound = Math.max(attempt.highestRound, voteState.promised().round());
       attempt.rejectionCount = Math.min(attempt.rejectionCount + 1, MAX_BACKOFF_FACTOR);
       attempt.phase = Phase.BACKING_OFF;
-      attempt.isSuspended = attempt.isSpeculative;
+      attempt.isSuspended = attempt.ownValue == null;
       long retryMillis = getRetryMillis();
       // The first ballot is a takeover, so its competitor is probably the owner that has just died.
       // The local voter's first rejection is usually for a ballot that was abandoned long ago.
@@ -335,9 +265,7 @@ public final class Proposer {
     VoteState request = attempt.request;
     if (request.accepted() != null) {
       attempts.remove(request.register());
-      Decree decision =
-          new Decree(request.register(), request.instance(), request.accepted().value())
-              .toDecision();
+      Decree decision = request.toDecree().toDecision();
       router.broadcastDecision(decision, learner.getDecision(request.register()));
       learner.learnDecision(decision);
       return;

@@ -1,5 +1,6 @@
 package org.trackpicture.core.consensus;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.ByteReader;
 
@@ -24,6 +25,11 @@ record VoteState(int register, int instance, Ballot promised, @Nullable Accepted
         instance,
         promised.compareTo(other.promised) >= 0 ? promised : other.promised,
         Accepted.selectHigher(accepted, other.accepted));
+  }
+
+  /** Returns the accepted value, which must be present. */
+  Decree toDecree() {
+    return new Decree(register, instance, Objects.requireNonNull(accepted).value());
   }
 
   static VoteState readFormat3(ByteReader reader) {

@@ -23,7 +23,6 @@ import org.trackpicture.core.wire.RecordCodec;
 
 /** The Paxos acceptor of every register. It answers only with state that is durable. */
 final class Voter {
-  private record AcceptRequest(VoteState voteState, int rosterVersion) {}
 
   /** The ids are those of {@link RecordLog#getStorageId} and {@link RecordLog#getLogId}. */
   private record StoredIdentity(DiskIdentity identity, long storageId, long logId) {}
@@ -34,9 +33,8 @@ final class Voter {
   private final VoterLog voterLog;
   private final LocalPost localPost;
   private final Learner learner;
-  private final Consumer<Decree> acceptanceListener;
+  private final Consumer<VoteState> acceptanceListener;
   private final Map<Integer, VoteState> voteStates = new TreeMap<>();
-  private final Map<Integer, AcceptRequest> acceptRequests = new TreeMap<>();
   private DiskIdentity diskIdentity = DiskIdentity.EMPTY;
   private boolean isRolledBack;
   private long votingNumber;
@@ -48,7 +46,7 @@ final class Voter {
       VoterLog voterLog,
       LocalPost localPost,
       Learner learner,
-      Consumer<Decree> acceptanceListener) {
+      Consumer<VoteState> acceptanceListener) {
     this.counters = counters;
     this.messenger = messenger;
     this.recordLog = recordLog;
@@ -137,14 +135,6 @@ final class Voter {
     return List.copyOf(voteStates.values());
   }
 
-  /** Returns the request that this process last accepted, if it was under the present roster. */
-  @Nullable VoteState findAcceptRequest(int register) {
-    AcceptRequest request = acceptRequests.get(register);
-    return request != null && request.rosterVersion() == localPost.getRoster().version()
-        ? request.voteState()
-        : null;
-  }
-
   @Nullable Ballot findPromise(int register, int instance) {
     VoteState voteState = voteStates.get(register);
     return voteState != null && voteState.instance() == instance ? voteState.promised() : null;
@@ -164,7 +154,10 @@ final class Voter {
   byte[] encodeIncarnations() {
     return RecordLog.encodeRecord(
         RecordType.INCARNATIONS,
-        writer -> ConsensusMessages.writeNumbers(localPost.getIncarnationNumbers(), writer));
+        writer ->
+            writer.writeList(
+                localPost.getIncarnationNumbers(),
+                (number, output) -> output.writeUnsigned(number)));
   }
 
   private void onProposals(int senderId, Proposals message) {
@@ -212,13 +205,11 @@ final class Voter {
         && current.promised().compareTo(requested.promised()) > 0) {
       return current;
     }
+    VoteState stored = storeVoteState(requested);
     if (requested.accepted() != null) {
-      acceptRequests.put(
-          requested.register(), new AcceptRequest(requested, localPost.getRoster().version()));
-      acceptanceListener.accept(
-          new Decree(requested.register(), requested.instance(), requested.accepted().value()));
+      acceptanceListener.accept(requested);
     }
-    return storeVoteState(requested);
+    return stored;
   }
 
   private void onStateQuery(int senderId, StateQuery query) {

@@ -16,9 +16,6 @@ final class VoterSelector {
   /** A voter whose round trip exceeds the median by more than this would delay the quorum. */
   private static final long ROUND_TRIP_TOLERANCE_MILLIS = 150;
 
-  /** Two requests and a decision for two shards, each of which is sent twice. */
-  private static final long BITS_PER_VOTER = 12_000;
-
   private final Links links;
   private final Membership membership;
 
@@ -41,14 +38,6 @@ final class VoterSelector {
     return !membership.isRadio(voterId)
         && !membership.getPlanner().hearsFastPost()
         && membership.getRoster().hasRadioQuorum();
-  }
-
-  /** Returns whether the vote would occupy this post's link for longer than the detour takes. */
-  boolean isFasterThrough(int delegateId) {
-    return !membership.isRadio(delegateId)
-        && countPromptFastVoters() * BITS_PER_VOTER / links.getMeasuredKbps()
-            > links.getRoundTripMillis(delegateId)
-        && membership.isRadio(membership.getLocalPostId());
   }
 
   private int countPromptFastVoters() {

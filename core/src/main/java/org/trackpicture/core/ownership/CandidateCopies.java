@@ -2,25 +2,21 @@ package org.trackpicture.core.ownership;
 
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.host.Clock;
-import org.trackpicture.core.host.Network;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.TransferMessages.CopyAcknowledgement;
-import org.trackpicture.core.ownership.TransferMessages.TransferRejection;
 import org.trackpicture.core.replication.log.LogPosition;
-import org.trackpicture.core.replication.log.LogReplication;
 
 /**
  * Copies this post's log to the <em>candidates</em>: the posts that its next proposal would add to
@@ -41,15 +37,13 @@ final class CandidateCopies {
 
   private static final class Copy {
     private final Incarnation candidate;
-    private final ShardSender sender;
     private final ArrayDeque<SentPosition> unacknowledged = new ArrayDeque<>();
     private @Nullable LogPosition syncedPosition;
     private long progressMillis;
     private boolean isBroken;
 
-    private Copy(Incarnation candidate, ShardSender sender) {
+    private Copy(Incarnation candidate) {
       this.candidate = candidate;
-      this.sender = sender;
     }
 
     private boolean holds(LogPosition position) {
@@ -61,39 +55,36 @@ final class CandidateCopies {
   private final Links links;
   private final Messenger messenger;
   private final LocalPost localPost;
-  private final TransferPacer pacer;
-  private final LogReplication logs;
   private final StoredLog storedLog;
-  private final Grant grant;
-  private final IntFunction<ShardSender> senderFactory;
-  private final Map<Integer, Copy> copiesByPost = new TreeMap<>();
+  private final ShardSender sender;
+  private final Map<Integer, Copy> copiesByPost = new LinkedHashMap<>();
+  private @Nullable Grant grant;
 
   /** The end of the entries that need no candidate, or null while the gate is open. */
   private @Nullable LogPosition gatePosition;
-
-  private boolean isUrgent;
 
   CandidateCopies(
       Clock clock,
       Links links,
       Messenger messenger,
       LocalPost localPost,
-      TransferPacer pacer,
-      LogReplication logs,
       StoredLog storedLog,
-      Grant grant,
-      IntFunction<ShardSender> senderFactory) {
+      ShardSender sender) {
     this.clock = clock;
     this.links = links;
     this.messenger = messenger;
     this.localPost = localPost;
-    this.pacer = pacer;
-    this.logs = logs;
     this.storedLog = storedLog;
-    this.grant = grant;
-    this.senderFactory = senderFactory;
+    this.sender = sender;
   }
 
+  void onGrant(Grant newGrant) {
+    grant = newGrant;
+    copiesByPost.clear();
+    gatePosition = null;
+  }
+
+  /** Returns the candidates in the order of their addition. */
   List<Incarnation> getCandidates() {
     return copiesByPost.values().stream().map(copy -> copy.candidate).toList();
   }
@@ -102,51 +93,37 @@ final class CandidateCopies {
     return !copiesByPost.keySet().containsAll(postIds);
   }
 
-  /** Returns whether the shard saves nothing until a candidate is a member. */
-  boolean isUrgent() {
-    return isUrgent;
-  }
-
   boolean isEmpty() {
     return copiesByPost.isEmpty();
   }
 
   /**
-   * Makes {@code postIds} the candidates. A change opens the gate, so it must not follow a
+   * Makes {@code postIds} the candidates. A change opens the gate, so it must not follow a final
    * proposal. The stored log must end with a whole batch.
    */
   void setCandidates(Collection<Integer> postIds, boolean isUrgent) {
-    this.isUrgent = isUrgent;
+    sender.setCopiesUrgent(isUrgent);
     if (!copiesByPost.keySet().equals(Set.copyOf(postIds))) {
       openGate();
-      copiesByPost.forEach(
-          (postId, copy) -> {
-            if (!postIds.contains(postId)) {
-              copy.sender.stopSending();
-            }
-          });
+      copiesByPost.keySet().stream()
+          .filter(postId -> !postIds.contains(postId))
+          .forEach(sender::stopTransfer);
       copiesByPost.keySet().retainAll(postIds);
-    }
-    for (int postId : postIds) {
-      Copy copy = copiesByPost.get(postId);
-      if (copy == null) {
-        startCopy(postId);
-      } else {
-        copy.sender.setUrgent(isUrgent);
-      }
+      postIds.forEach(postId -> copiesByPost.computeIfAbsent(postId, this::startCopy));
     }
   }
 
-  private void startCopy(int postId) {
-    Copy copy =
-        new Copy(
-            new Incarnation(postId, localPost.getIncarnationNumber(postId)),
-            senderFactory.apply(postId));
-    copiesByPost.put(postId, copy);
-    copy.progressMillis = clock.getMonotonicMillis();
-    copy.unacknowledged.add(new SentPosition(storedLog.getPosition(), copy.progressMillis));
-    copy.sender.setUrgent(isUrgent);
-    copy.sender.startTransfer(false, logs.isFollower(postId));
+  private Copy startCopy(int postId) {
+    Copy copy = new Copy(new Incarnation(postId, localPost.getIncarnationNumber(postId)));
+    awaitAcknowledgement(copy);
+    sender.startTransfer(postId, null, false, false);
+    return copy;
+  }
+
+  private void awaitAcknowledgement(Copy copy) {
+    long nowMillis = clock.getMonotonicMillis();
+    copy.progressMillis = copy.unacknowledged.isEmpty() ? nowMillis : copy.progressMillis;
+    copy.unacknowledged.add(new SentPosition(storedLog.getPosition(), nowMillis));
   }
 
   /** Makes every later entry of this owner wait for the candidates. */
@@ -165,6 +142,7 @@ final class CandidateCopies {
   }
 
   private void releaseEntries(LogPosition position) {
+    Grant grant = Objects.requireNonNull(this.grant);
     messenger.sendToMember(
         grant.standby().postId(),
         new CopyAcknowledgement(grant.shard(), grant.epoch(), grant.owner().number(), position));
@@ -206,7 +184,7 @@ final class CandidateCopies {
   boolean hasFailed(int postId) {
     Copy copy = Objects.requireNonNull(copiesByPost.get(postId));
     return copy.isBroken
-        || copy.sender.hasFailed()
+        || sender.hasFailed(postId)
         || (!copy.unacknowledged.isEmpty()
             && (clock.getMonotonicMillis() - copy.progressMillis > TimeBase.VOTE_BOUND_MILLIS
                 || storedLog.getPosition().index()
@@ -227,16 +205,12 @@ final class CandidateCopies {
   /** Passes on the batch that the stored log has gained after {@code previous}. */
   void onBatchStored(LogPosition previous, LogBatch batch, List<Integer> tags) {
     for (Copy copy : copiesByPost.values()) {
-      if (copy.unacknowledged.isEmpty()) {
-        copy.progressMillis = clock.getMonotonicMillis();
-      }
-      copy.unacknowledged.add(
-          new SentPosition(storedLog.getPosition(), clock.getMonotonicMillis()));
-      copy.sender.sendBatch(
-          previous,
-          batch,
-          tags,
-          gatePosition == null ? Placement.NO_POST : grant.standby().postId());
+      awaitAcknowledgement(copy);
+      int gateId =
+          gatePosition == null
+              ? Placement.NO_POST
+              : Objects.requireNonNull(grant).standby().postId();
+      sender.sendBatch(copy.candidate.postId(), previous, batch, tags, gateId);
     }
   }
 
@@ -256,14 +230,6 @@ final class CandidateCopies {
     }
   }
 
-  void onRejection(int senderId, TransferRejection rejection) {
-    Copy copy = copiesByPost.get(senderId);
-    if (copy != null) {
-      copy.progressMillis = clock.getMonotonicMillis();
-      copy.sender.onRejection(rejection);
-    }
-  }
-
   void onSessionReset(int peerId) {
     Copy copy = copiesByPost.get(peerId);
     if (copy != null) {
@@ -271,18 +237,11 @@ final class CandidateCopies {
     }
   }
 
-  void runDueTasks() {
-    copiesByPost.forEach(
-        (postId, copy) -> {
-          copy.sender.runDueTasks();
-          if (copy.sender.hasUnsentChunks()
-              || pacer.getQueuedBytes(postId) > Network.MAX_DATAGRAM_BYTES) {
-            copy.progressMillis = clock.getMonotonicMillis();
-          }
-        });
-  }
-
-  void stopSending() {
-    copiesByPost.values().forEach(copy -> copy.sender.stopSending());
+  void runDueTasks(long nowMillis) {
+    for (Copy copy : copiesByPost.values()) {
+      if (sender.hasUnsentBytes(copy.candidate.postId())) {
+        copy.progressMillis = nowMillis;
+      }
+    }
   }
 }

@@ -33,11 +33,6 @@ final class CommitTracker {
     requiredNotices = openNotices;
   }
 
-  /** Returns the last saved index, or -1 until every standby has synced the epoch's start. */
-  long getCommitIndex() {
-    return commitIndex;
-  }
-
   /** Returns the index of the last notice of {@code member}, or -1. */
   long getNoticedIndex(Incarnation member) {
     int standbyIndex = grant.standbys().indexOf(member);

@@ -3,7 +3,6 @@ package org.trackpicture.core.ownership;
 import java.util.List;
 import java.util.Set;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 
 /** Proposes the first epoch of the shards that a new cluster places at this post. */
@@ -11,13 +10,11 @@ final class FirstEpochProposer {
   /** A new cluster waits this long for absent posts before it places their shards elsewhere. */
   private static final long BOOTSTRAP_DELAY_MILLIS = 8_000;
 
-  private final LocalPost localPost;
   private final Membership membership;
   private final Placement placement;
   private long bootstrapDeadlineMillis;
 
-  FirstEpochProposer(LocalPost localPost, Membership membership, Placement placement) {
-    this.localPost = localPost;
+  FirstEpochProposer(Membership membership, Placement placement) {
     this.membership = membership;
     this.placement = placement;
   }
@@ -29,13 +26,13 @@ final class FirstEpochProposer {
     if (members.stream().allMatch(member -> member.getGrant() != null)
         || !membership.hasQuorumContact()
         || (nowMillis < bootstrapDeadlineMillis
-            && !localPost.getPeerIds().stream().allMatch(membership::isAvailable))) {
+            && !membership.getPeerIds().stream().allMatch(membership::isAvailable))) {
       return;
     }
     for (ShardMember member : members) {
       if (member.getGrant() == null
           && !member.hasProposed()
-          && placement.selectFirstOwner(member.getShard()) == localPost.getPostId()) {
+          && placement.selectFirstOwner(member.getShard()) == membership.getLocalPostId()) {
         member.proposeNewLog(
             new ShardLog(),
             placement.selectStandbys(member.getShard(), Set.of()),

@@ -1,137 +1,217 @@
 package org.trackpicture.core.ownership;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.cluster.LocalPost;
+import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.ownership.ShardMessages.PrepareRequest;
 import org.trackpicture.core.ownership.ShardMessages.ProposalNotice;
+import org.trackpicture.core.placement.PlacementPolicy;
 
-/** This post's proposal for the next epoch of one shard, and the last one that it was told of. */
+/**
+ * This post's proposal for the next epoch of one shard, and the last one that it was told of.
+ * Members that all proposed would defeat each other's ballots, so they leave the vote to one
+ * <em>runner</em>.
+ */
 final class GrantProposer {
+  /** Two requests and a decision for two shards, each of which is sent twice. */
+  private static final long BITS_PER_VOTER = 12_000;
+
   private final Clock clock;
+  private final Links links;
   private final Messenger messenger;
-  private final LocalPost localPost;
-  private final ClusterView view;
+  private final Membership membership;
   private final Consensus consensus;
   private final int shard;
   private @Nullable Grant grant;
   private @Nullable Grant ownProposal;
   private @Nullable ProposalNotice foreignProposal;
-  private int ownDelegateId = Placement.NO_POST;
-  private boolean hasRunVote;
+
+  /** The other post that is to run the vote on {@code ownProposal}. */
+  private @Nullable Incarnation delegate;
+
+  private @Nullable Incarnation preparingCandidate;
   private long ownProposalMillis;
   private long foreignProposalMillis;
 
   GrantProposer(
       Clock clock,
+      Links links,
       Messenger messenger,
-      LocalPost localPost,
-      ClusterView view,
+      Membership membership,
       Consensus consensus,
       int shard) {
     this.clock = clock;
+    this.links = links;
     this.messenger = messenger;
-    this.localPost = localPost;
-    this.view = view;
+    this.membership = membership;
     this.consensus = consensus;
     this.shard = shard;
   }
 
   void onGrant(Grant newGrant) {
     grant = newGrant;
-    hasRunVote = false;
     ownProposal = null;
     foreignProposal = null;
-    ownDelegateId = Placement.NO_POST;
+    delegate = null;
+    preparingCandidate = null;
   }
 
   @Nullable Grant getOwnProposal() {
     return ownProposal;
   }
 
-  /** Each post that is named must hold every saved update, unless {@code reason} loses them. */
-  Grant createProposal(Incarnation owner, List<Incarnation> standbys, Grant.Reason reason) {
+  @Nullable Incarnation getDelegate() {
+    return delegate;
+  }
+
+  /**
+   * A delegated proposal of present members binds its author to nothing, and another can follow.
+   */
+  boolean isProposalFinal() {
+    return ownProposal != null
+        && (delegate == null || !getGrant().getMembers().containsAll(ownProposal.getMembers()));
+  }
+
+  /** Each of {@code members} must hold every saved update, unless {@code reason} loses them. */
+  Grant createProposal(List<Incarnation> members, Grant.Reason reason) {
     boolean isForced = reason == Grant.Reason.FORCED_RECOVERY;
     int generationStep = isForced || reason == Grant.Reason.DISK_RECOVERY ? 1 : 0;
     return new Grant(
         shard,
-        grant == null ? 1 : grant.epoch() + 1,
-        owner,
-        standbys,
+        getNextEpoch(),
+        members.get(0),
+        members.subList(1, members.size()),
         grant == null ? 0 : grant.generation() + generationStep,
         reason,
         grant == null || isForced ? 0 : grant.diskRecoveryCount() + generationStep,
         Math.max(
-            localPost.getRoster().clusterVersion(), grant == null ? 0 : grant.clusterVersion()),
-        view.isRadio(standbys.get(0).postId()),
+            membership.getRoster().clusterVersion(), grant == null ? 0 : grant.clusterVersion()),
+        membership.isRadio(members.get(1).postId()),
         null);
   }
 
-  /** Runs the vote. A second proposal replaces the first, unless a voter has accepted that. */
-  void proposeGrant(Grant proposal) {
-    Incarnation local = localPost.getIncarnation();
-    Decree decree = Decree.fromGrant(proposal);
-    if (grant != null && grant.getBallotOwner().equals(local)) {
-      consensus.getProposer().proposeDecree(decree, !hasRunVote);
-    } else {
-      consensus
-          .getProposer()
-          .proposeDecreeThrough(
-              decree,
-              (proposal.owner().equals(local) ? proposal.standby() : proposal.owner()).postId());
+  /**
+   * Returns the holder of the highest ballot, which needs no prepare phase, or else the nearest of
+   * {@code usableMembers} and {@code candidates}. Every member makes the same choice among members.
+   */
+  Incarnation selectRunner(List<Incarnation> usableMembers, List<Incarnation> candidates) {
+    Incarnation holder = consensus.getBallotHolder(getGrant());
+    return Stream.concat(usableMembers.stream(), candidates.stream().filter(this::isWorthDetour))
+        .min(Comparator.comparingInt(runner -> rankRunner(runner.postId(), runner.equals(holder))))
+        .orElseThrow();
+  }
+
+  /** A radio's vote would be slow, unless the radios are the quorum. */
+  private int rankRunner(int postId, boolean holdsBallot) {
+    if (membership.isRadio(postId) && !(holdsBallot && membership.getRoster().hasRadioQuorum())) {
+      return holdsBallot ? Integer.MAX_VALUE - 1 : Integer.MAX_VALUE;
     }
-    hasRunVote = true;
-    announceProposal(proposal, Placement.NO_POST);
+    float delayMillis = membership.getLinkDelayMillis(postId);
+    return holdsBallot ? -1 : Math.round(delayMillis / PlacementPolicy.DELAY_CLASS_MILLIS);
   }
 
-  /** Leaves the vote to the member {@code delegateId}, so that the two do not compete. */
-  void delegateProposal(Grant proposal, int delegateId) {
-    announceProposal(proposal, delegateId);
-  }
-
-  private void announceProposal(Grant proposal, int delegateId) {
-    ownProposal = proposal;
-    ownProposalMillis = clock.getMonotonicMillis();
-    ownDelegateId = delegateId;
-    Stream.concat(proposal.getMemberIds().stream(), Stream.of(delegateId))
-        .distinct()
-        .filter(postId -> postId != localPost.getPostId() && postId != Placement.NO_POST)
-        .forEach(
-            postId ->
-                messenger.sendToMember(postId, new ProposalNotice(proposal, postId == delegateId)));
+  /** A radio reaches a few voters sooner by itself. */
+  private boolean isWorthDetour(Incarnation candidate) {
+    return !membership.isRadio(membership.getLocalPostId())
+        || membership.getRoster().getVoterCount() * BITS_PER_VOTER / links.getMeasuredKbps()
+            > links.getRoundTripMillis(candidate.postId());
   }
 
   /**
-   * Returns the member that is to run the vote on this post's proposal, or {@link
-   * Placement#NO_POST}.
+   * Starts the prepare phase at {@code runner}, unless that is another member, which sees the
+   * reason itself. Returns whether this post need not wait for it.
    */
-  int getDelegateId() {
-    return ownDelegateId;
+  boolean prepareVote(Incarnation runner) {
+    if (runner.equals(membership.getLocalIncarnation())) {
+      return consensus.prepareNextEpoch(getGrant());
+    }
+    if (!getGrant().getMembers().contains(runner) && !runner.equals(preparingCandidate)) {
+      preparingCandidate = runner;
+      messenger.sendToMember(runner.postId(), new PrepareRequest(getGrant()));
+    }
+    return true;
   }
 
-  long getProposalAgeMillis() {
-    return clock.getMonotonicMillis() - ownProposalMillis;
+  void onPrepareRequest(int senderId, PrepareRequest request) {
+    if (ownProposal == null && membership.isAvailable(membership.getLocalPostId())) {
+      consensus.prepareNextEpoch(request.grant());
+    }
   }
 
-  void onProposalNotice(ProposalNotice notice) {
-    if (notice.proposal().epoch() == (grant == null ? 1 : grant.epoch() + 1)) {
-      foreignProposal = notice;
-      foreignProposalMillis = clock.getMonotonicMillis();
+  /** Leaves the vote to {@code runner}, unless earlier delegates have had the time for it. */
+  void proposeThrough(Grant proposal, Incarnation runner) {
+    if (runner.equals(membership.getLocalIncarnation()) || isDelegateOverdue()) {
+      runVote(proposal);
+    } else if (!proposal.equals(ownProposal) || !runner.equals(delegate)) {
+      announceProposal(proposal, runner);
+    }
+  }
+
+  /** Only the first call of an epoch has an effect, because the first ballot has one value. */
+  void runVote(Grant proposal) {
+    if (ownProposal == null || delegate != null) {
+      boolean ownsFirstBallot =
+          grant != null && grant.getBallotOwner().equals(membership.getLocalIncarnation());
+      consensus.getProposer().proposeDecree(Decree.fromGrant(proposal), ownsFirstBallot);
+      announceProposal(proposal, null);
+    }
+  }
+
+  private void announceProposal(Grant proposal, @Nullable Incarnation newDelegate) {
+    ownProposalMillis = ownProposal == null ? clock.getMonotonicMillis() : ownProposalMillis;
+    ownProposal = proposal;
+    delegate = newDelegate;
+    Stream.concat(proposal.getMembers().stream(), Stream.ofNullable(delegate))
+        .distinct()
+        .filter(receiver -> receiver.postId() != membership.getLocalPostId())
+        .forEach(
+            receiver ->
+                messenger.sendToMember(
+                    receiver.postId(), new ProposalNotice(proposal, receiver.equals(delegate))));
+  }
+
+  boolean isDelegateOverdue() {
+    return delegate != null
+        && clock.getMonotonicMillis() - ownProposalMillis > TimeBase.VOTE_BOUND_MILLIS;
+  }
+
+  /** Forgets a proposal that is not final, once its delegate has declined it. */
+  void expireProposal() {
+    if (isDelegateOverdue()) {
+      ownProposal = null;
+      delegate = null;
+    }
+  }
+
+  /** A delegate that is only a candidate monitors no member, so it has no verdicts to compare. */
+  void onProposalNotice(int senderId, ProposalNotice notice) {
+    if (notice.proposal().epoch() != getNextEpoch()) {
+      return;
+    }
+    foreignProposal = notice;
+    foreignProposalMillis = clock.getMonotonicMillis();
+    Incarnation local = membership.getLocalIncarnation();
+    if (notice.isDelegated()
+        && notice.proposal().getMembers().contains(local)
+        && !getGrant().getMembers().contains(local)) {
+      runVote(notice.proposal());
     }
   }
 
   /** Returns another member's proposal, while its vote can be running. */
-  @Nullable Grant findForeignProposal() {
+  private @Nullable Grant findForeignProposal() {
     return foreignProposal != null
             && clock.getMonotonicMillis() - foreignProposalMillis < TimeBase.VOTE_BOUND_MILLIS
         ? foreignProposal.proposal()
@@ -146,14 +226,14 @@ final class GrantProposer {
   /** Returns whether a running vote would make this post the owner. */
   boolean expectsOwnership() {
     Grant proposal = ownProposal != null ? ownProposal : findForeignProposal();
-    return proposal != null && proposal.owner().equals(localPost.getIncarnation());
+    return proposal != null && proposal.owner().equals(membership.getLocalIncarnation());
   }
 
   /** Returns whether this post's proposal can lead to updates that {@code standby} never gets. */
   boolean canBypass(Incarnation standby) {
     return ownProposal != null
         && (!ownProposal.getMembers().contains(standby)
-            || getProposalAgeMillis() > TimeBase.ROUND_TRIP_BOUND_MILLIS);
+            || clock.getMonotonicMillis() - ownProposalMillis > TimeBase.ROUND_TRIP_BOUND_MILLIS);
   }
 
   /** A proposed member can be lost during the vote, so it is monitored from the start. */
@@ -161,5 +241,13 @@ final class GrantProposer {
     Stream.of(ownProposal, findForeignProposal())
         .filter(Objects::nonNull)
         .forEach(proposal -> proposal.getMemberIds().forEach(postIds::set));
+  }
+
+  private Grant getGrant() {
+    return Objects.requireNonNull(grant);
+  }
+
+  private int getNextEpoch() {
+    return grant == null ? 1 : grant.epoch() + 1;
   }
 }

@@ -13,7 +13,6 @@ import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.messaging.SentAs;
 import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.track.ObservationHistory;
-import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * Copies a peer's {@link ObservationHistory} to a fast post that has started, once that post has
@@ -23,22 +22,11 @@ final class HistoryTransfer {
   private static final int CHUNK_BYTES = 1_024 * ObservationHistory.ENTRY_BYTES;
 
   @SentAs(MessageType.HISTORY_QUERY)
-  private record Query(boolean isFirst) implements Message {
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeBoolean(isFirst);
-    }
-  }
+  private record Query(boolean isFirst) implements Message {}
 
   /** Empty {@code entries} end the transfer. {@code isComplete} describes the sender's history. */
-  @SuppressWarnings("ArrayRecordComponent")
   @SentAs(MessageType.HISTORY_CHUNK)
-  private record Chunk(byte[] entries, boolean isComplete) implements Message {
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeBytes(entries).writeBoolean(isComplete);
-    }
-  }
+  private record Chunk(byte[] entries, boolean isComplete) implements Message {}
 
   private record Snapshot(ByteBuffer entries, boolean isComplete) {}
 
@@ -61,12 +49,8 @@ final class HistoryTransfer {
     for (int shard = 0; shard < settings.getShardCount(); shard++) {
       dissemination.getTracks(shard).forEach(history::addState);
     }
-    messenger.registerHandler(
-        MessageType.HISTORY_QUERY, reader -> new Query(reader.readBoolean()), this::onQuery);
-    messenger.registerHandler(
-        MessageType.HISTORY_CHUNK,
-        reader -> new Chunk(reader.readBytes(), reader.readBoolean()),
-        this::onChunk);
+    messenger.registerHandler(Query.class, this::onQuery);
+    messenger.registerHandler(Chunk.class, this::onChunk);
     messenger.subscribeToSessionResets(this::onSessionReset);
   }
 

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -42,7 +41,7 @@ final class OwnerRole {
   private static final long MAX_EXPIRY_INTERVAL_MILLIS = 10_000;
 
   private record PendingResults(
-      long index, long sequencedAtMillis, List<Result> results, Consumer<List<Result>> onResults) {}
+      long index, List<Result> results, Consumer<List<Result>> onResults) {}
 
   private final Clock clock;
   private final ClusterSettings settings;
@@ -50,6 +49,8 @@ final class OwnerRole {
   private final Membership membership;
   private final LogReplication logs;
   private final StoredLog storedLog;
+  private final StandbyStream stream;
+  private final CandidateCopies copies;
   private final int firstEpoch;
 
   private final ArrayDeque<PendingResults> pendingResults = new ArrayDeque<>();
@@ -57,9 +58,6 @@ final class OwnerRole {
   private final Interval expiryInterval = new Interval();
   private final Sequencer sequencer;
   private Grant grant;
-  private @Nullable StandbyStream stream;
-  private @Nullable CommitTracker commits;
-  private @Nullable CandidateCopies copies;
   private List<Integer> unflushedTags = new ArrayList<>();
   private long backlogStartIndex;
   private @Nullable Commit lastCommit;
@@ -75,6 +73,8 @@ final class OwnerRole {
       LogReplication logs,
       ObservationHistory history,
       StoredLog storedLog,
+      StandbyStream stream,
+      CandidateCopies copies,
       Grant grant) {
     this.clock = clock;
     this.settings = settings;
@@ -82,6 +82,8 @@ final class OwnerRole {
     this.membership = membership;
     this.logs = logs;
     this.storedLog = storedLog;
+    this.stream = stream;
+    this.copies = copies;
     firstEpoch = grant.epoch();
     sequencer =
         new Sequencer(
@@ -96,18 +98,14 @@ final class OwnerRole {
     this.grant = grant;
   }
 
-  /**
-   * Starts sequencing in the epoch of {@code newGrant}, for which the caller has stored the log.
-   */
+  /** See {@link StandbyStream#sendStart}. The caller has stored the log of {@code newGrant}. */
   void startEpoch(
       Grant newGrant,
-      StandbyStream newStream,
-      CommitTracker newCommits,
-      CandidateCopies newCopies) {
+      int logEpoch,
+      List<Incarnation> standbysAtEnd,
+      List<Incarnation> previousStandbys) {
     grant = newGrant;
-    stream = newStream;
-    commits = newCommits;
-    copies = newCopies;
+    stream.sendStart(grant, logEpoch, standbysAtEnd, previousStandbys);
     sequencer.setEpoch(grant.epoch());
     sequencer.resendTables();
     stoppedAtMillis = 0;
@@ -115,11 +113,7 @@ final class OwnerRole {
 
   void endEpoch() {
     flushChanges();
-    getStream().endEpoch();
-  }
-
-  StandbyStream getStream() {
-    return Objects.requireNonNull(stream);
+    stream.endEpoch();
   }
 
   boolean isInstalled() {
@@ -132,16 +126,6 @@ final class OwnerRole {
 
   boolean hasPendingResults() {
     return !pendingResults.isEmpty();
-  }
-
-  /** Returns for how long the oldest result has waited for the notice of {@code standby}, or 0. */
-  long getNoticeWaitMillis(Incarnation standby) {
-    return pendingResults.isEmpty()
-            || !isInstalled()
-            || Objects.requireNonNull(commits).getNoticedIndex(standby)
-                >= pendingResults.getFirst().index()
-        ? 0
-        : clock.getMonotonicMillis() - pendingResults.getFirst().sequencedAtMillis();
   }
 
   /** Returns the round trip to the most distant standby. */
@@ -186,9 +170,7 @@ final class OwnerRole {
     }
     List<Result> results = new ArrayList<>(submitted.getCount());
     if (decideResults(submitted, results)) {
-      pendingResults.add(
-          new PendingResults(
-              storedLog.getLog().getIndex(), clock.getMonotonicMillis(), results, onResults));
+      pendingResults.add(new PendingResults(storedLog.getLog().getIndex(), results, onResults));
       releaseResults();
     } else {
       onResults.accept(results);
@@ -196,7 +178,7 @@ final class OwnerRole {
   }
 
   void runDueTasks(long nowMillis) {
-    getStream().runDueTasks();
+
     if (sequencer.hasChanges() && flushInterval.isDue(nowMillis, getBatchMillis())) {
       flushChanges();
     }
@@ -297,12 +279,8 @@ final class OwnerRole {
       List<TrackState> replacedStates = sequencer.getReplacedStates();
       LogBatch batch = sequencer.takeBatch();
       storedLog.storeBatch(batch, replacedStates, unflushedTags);
-      getStream()
-          .sendBatch(
-              batch,
-              unflushedTags,
-              Objects.requireNonNull(copies).getGateIds(),
-              Objects.requireNonNull(commits).getCommitIndex());
+      long commitIndex = isInstalled() ? backlogStartIndex : -1;
+      stream.sendBatch(grant, batch, unflushedTags, copies.getGateIds(), commitIndex);
       unflushedTags = new ArrayList<>();
     }
   }
@@ -342,7 +320,7 @@ final class OwnerRole {
     return Math.min(
         MAX_UNSAVED_UPDATE_COUNT,
         linkKbps
-            * ((isReplacingStandby || !Objects.requireNonNull(copies).isEmpty())
+            * ((isReplacingStandby || !copies.isEmpty())
                     && logs.isFollower(grant.standby().postId())
                     && logs.isFollowing()
                 ? REPLACEMENT_UPDATES_PER_KBPS

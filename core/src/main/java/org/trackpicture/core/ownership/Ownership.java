@@ -28,6 +28,7 @@ public final class Ownership {
   private final FirstEpochProposer firstEpochProposer;
   private final PartnerMonitor partnerMonitor;
   private final LinkDegradation linkDegradation;
+  private final HistoryTransfer historyTransfer;
   private final OwnershipFactory factory;
   private final LostUpdateResubmitter lostUpdateResubmitter;
   private final List<ShardMember> members = new ArrayList<>();
@@ -36,13 +37,14 @@ public final class Ownership {
   private final Interval placementCheckInterval = new Interval();
   private final RoleConfirmation roleConfirmation;
 
-  public Ownership(
+  Ownership(
       Clock clock,
       ClusterSettings settings,
       LocalPost localPost,
       FirstEpochProposer firstEpochProposer,
       PartnerMonitor partnerMonitor,
       LinkDegradation linkDegradation,
+      HistoryTransfer historyTransfer,
       OwnershipFactory factory,
       GrantTable grants,
       Consumer<Request> resubmitter) {
@@ -52,6 +54,7 @@ public final class Ownership {
     this.firstEpochProposer = firstEpochProposer;
     this.partnerMonitor = partnerMonitor;
     this.linkDegradation = linkDegradation;
+    this.historyTransfer = historyTransfer;
     this.factory = factory;
     lostUpdateResubmitter = factory.createLostUpdateResubmitter(resubmitter);
     for (int shard = 0; shard < settings.getShardCount(); shard++) {
@@ -104,7 +107,7 @@ public final class Ownership {
       firstEpochProposer.proposeFirstEpochs(members, nowMillis);
       updatePartners();
       lostUpdateResubmitter.runDueTasks(nowMillis);
-      factory.getHistoryTransfer().runDueTasks();
+      historyTransfer.runDueTasks();
     }
     roleConfirmation.withdrawObsoleteAnswers(nowMillis);
   }

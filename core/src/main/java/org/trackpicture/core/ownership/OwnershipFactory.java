@@ -1,15 +1,10 @@
 package org.trackpicture.core.ownership;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
-import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.consensus.Consensus;
@@ -17,7 +12,6 @@ import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.RecordLog;
-import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.replication.Dissemination;
@@ -39,14 +33,11 @@ public final class OwnershipFactory {
   private final Membership membership;
   private final Consensus consensus;
   private final Dissemination dissemination;
+  private final LogReplication logs;
   private final Placement placement;
   private final PartnerMonitor partnerMonitor;
   private final LinkDegradation linkDegradation;
-  private final HistoryTransfer historyTransfer;
   private final TransferPacer pacer;
-
-  /** By shard, the queue that orders the entries of consecutive epochs of this owner. */
-  private final Map<Integer, TaskQueue> streamTasksByShard = new HashMap<>();
 
   public OwnershipFactory(
       Clock clock,
@@ -72,12 +63,13 @@ public final class OwnershipFactory {
     this.membership = membership;
     this.consensus = consensus;
     this.dissemination = dissemination;
-    partnerMonitor = new PartnerMonitor(clock, links, recordLog, localPost, membership);
+    logs = dissemination.getLogs();
+    partnerMonitor = new PartnerMonitor(clock, links, localPost, membership);
     placement =
         new Placement(
             clock, settings, recordLog, membership, partnerMonitor, dissemination::predictRelayId);
     linkDegradation = new LinkDegradation(clock, settings, links, membership);
-    historyTransfer = new HistoryTransfer(settings, messenger, membership, dissemination);
+
     pacer = new TransferPacer(clock, links, membership);
   }
 
@@ -87,17 +79,14 @@ public final class OwnershipFactory {
             clock,
             settings,
             localPost,
-            new FirstEpochProposer(localPost, membership, placement),
+            new FirstEpochProposer(membership, placement),
             partnerMonitor,
             linkDegradation,
+            new HistoryTransfer(settings, messenger, membership, dissemination),
             this,
             grants,
             resubmitter);
-    ShardMessageRouter router =
-        new ShardMessageRouter(counters, messenger, localPost, consensus, ownership);
-    router.subscribeToGroupMessages();
-    router.subscribeToTransferMessages();
-    router.subscribeToRecoveryMessages(createReplicaResponder());
+    new ShardMessageRouter(counters, messenger, consensus, ownership);
     return ownership;
   }
 
@@ -109,32 +98,17 @@ public final class OwnershipFactory {
     return dissemination.getObservationHistory();
   }
 
-  OwnerRole createOwnerRole(StoredLog storedLog, Grant grant) {
+  OwnerRole createOwnerRole(
+      StoredLog storedLog, ShardSender sender, CandidateCopies copies, Grant grant) {
+    StandbyStream stream =
+        new StandbyStream(background, settings.precision(), messenger, logs, storedLog, sender);
+    ObservationHistory history = getObservationHistory();
     return new OwnerRole(
-        clock,
-        settings,
-        links,
-        membership,
-        dissemination.getLogs(),
-        dissemination.getObservationHistory(),
-        storedLog,
-        grant);
-  }
-
-  private ReplicaResponder createReplicaResponder() {
-    return new ReplicaResponder(background, settings, dissemination);
+        clock, settings, links, membership, logs, history, storedLog, stream, copies, grant);
   }
 
   RoleConfirmation createRoleConfirmation(List<ShardMember> members, GrantTable grants) {
     return new RoleConfirmation(clock, links, messenger, localPost, members, grants);
-  }
-
-  HistoryTransfer getHistoryTransfer() {
-    return historyTransfer;
-  }
-
-  ClusterSettings getSettings() {
-    return settings;
   }
 
   CleanStops getCleanStops() {
@@ -142,111 +116,43 @@ public final class OwnershipFactory {
   }
 
   ShardMember createShardMember(int shard) {
-    return new ShardMember(
-        clock,
-        recordLog,
-        localPost,
-        membership,
-        dissemination.getLogs(),
-        partnerMonitor,
-        new ReplicaEstimator(membership, dissemination.getShardReplica(shard)),
-        new GrantProposer(clock, messenger, localPost, membership, consensus, shard),
-        this,
-        shard);
+    return new ShardMember(clock, settings, membership, logs, partnerMonitor, this, shard);
   }
 
-  StandbyRole createStandbyRole(StoredLog storedLog, CommitTracker commits, Grant grant) {
+  StoredLog createStoredLog(int shard) {
+    return new StoredLog(shard, recordLog, clock);
+  }
+
+  GrantProposer createGrantProposer(int shard) {
+    return new GrantProposer(clock, links, messenger, membership, consensus, shard);
+  }
+
+  StandbyRole createStandbyRole(StoredLog log, CommitTracker commits, Grant grant) {
     return new StandbyRole(
-        membership::getClusterTimeMillis,
-        background,
-        counters,
-        settings,
-        messenger,
-        recordLog,
-        dissemination,
-        storedLog,
-        commits,
-        grant,
-        grant.standbys().indexOf(localPost.getIncarnation()));
+        membership, background, counters, settings, messenger, dissemination, log, commits, grant);
   }
 
-  /** {@code isAtEnd} accepts the standbys that probably hold the stored log already. */
-  StandbyStream startStandbyStream(
-      StoredLog storedLog,
-      ReplicaEstimator estimator,
-      Grant grant,
-      int logEpoch,
-      Predicate<Incarnation> isAtEnd,
-      List<Incarnation> previousStandbys) {
-    LogReplication logs = dissemination.getLogs();
-    TaskQueue tasks =
-        streamTasksByShard.computeIfAbsent(grant.shard(), unused -> new TaskQueue(background));
-    StandbyStream stream =
-        new StandbyStream(settings.precision(), messenger, recordLog, logs, tasks, grant);
-    stream.sendStart(
-        storedLog.getLog().createSnapshot(),
-        logEpoch,
-        standby -> isAtEnd.test(standby) && previousStandbys.contains(standby),
-        (standby, source) -> {
-          ShardSender sender =
-              createShardSender(estimator, grant, standby.postId(), true, () -> source);
-          sender.startTransfer(
-              isAtEnd.test(standby),
-              logs.isFollower(standby.postId()) || previousStandbys.contains(standby));
-          return sender;
-        });
-    return stream;
+  CandidateCopies createCandidateCopies(StoredLog storedLog, ShardSender sender) {
+    return new CandidateCopies(clock, links, messenger, localPost, storedLog, sender);
   }
 
-  CandidateCopies createCandidateCopies(
-      StoredLog storedLog, ReplicaEstimator estimator, Grant grant) {
-    Supplier<ShardSender.Source> sourceSupplier =
-        () ->
-            new ShardSender.Source(
-                storedLog.getPosition(), storedLog.getLog().createSnapshot(), List.of());
-    return new CandidateCopies(
-        clock,
-        links,
-        messenger,
-        localPost,
-        pacer,
-        dissemination.getLogs(),
-        storedLog,
-        grant,
-        postId -> createShardSender(estimator, grant, postId, false, sourceSupplier));
-  }
-
-  private ShardSender createShardSender(
-      ReplicaEstimator estimator,
-      Grant grant,
-      int receiverId,
-      boolean startsEpoch,
-      Supplier<ShardSender.Source> sourceSupplier) {
+  ShardSender createShardSender(StoredLog storedLog) {
+    ReplicaEstimator estimator =
+        new ReplicaEstimator(membership, logs, dissemination.getShardReplica(storedLog.getShard()));
     return new ShardSender(
-        background,
-        settings,
-        messenger,
-        membership,
-        pacer,
-        estimator,
-        grant,
-        receiverId,
-        startsEpoch,
-        sourceSupplier);
+        background, settings, messenger, membership, pacer, estimator, storedLog);
   }
 
-  ShardReceiver createShardReceiver(StoredLog storedLog, int shard, Runnable onEpochStored) {
+  ShardReceiver createShardReceiver(StoredLog log, Runnable onEpochStored) {
     return new ShardReceiver(
         clock,
         background,
         counters,
         settings,
         messenger,
-        recordLog,
         membership,
         dissemination,
-        storedLog,
-        shard,
+        log,
         onEpochStored);
   }
 
@@ -272,18 +178,8 @@ public final class OwnershipFactory {
         grant);
   }
 
-  ReplicaMerge createReplicaMerge(
-      ShardMember member, Grant grant, Grant.Reason reason, boolean isUnanimous) {
+  ReplicaMerge createReplicaMerge(Grant grant) {
     return new ReplicaMerge(
-        clock,
-        background,
-        settings,
-        messenger,
-        membership,
-        dissemination,
-        member,
-        grant,
-        reason,
-        isUnanimous);
+        clock, background, settings, messenger, membership, dissemination, grant);
   }
 }

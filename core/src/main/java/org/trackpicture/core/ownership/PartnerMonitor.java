@@ -12,7 +12,6 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.SelfAssessment;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Network;
-import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
@@ -47,7 +46,6 @@ final class PartnerMonitor {
   /** Other posts must have been heard this shortly before a suspicion began, or later. */
   private static final long QUORUM_FRESHNESS_MILLIS = 2 * OUTAGE_SPREAD_MILLIS;
 
-  private static final long OVERDUE_SYNC_MILLIS = TimeBase.ROUND_TRIP_BOUND_MILLIS / 2;
   private static final long NEVER = Long.MAX_VALUE;
   private static final int PARTITION_PARTNER_COUNT = 3;
 
@@ -61,7 +59,6 @@ final class PartnerMonitor {
 
   private final Clock clock;
   private final Links links;
-  private final RecordLog recordLog;
   private final LocalPost localPost;
   private final Membership membership;
   private final Map<Integer, Silence> silences = new HashMap<>();
@@ -72,9 +69,7 @@ final class PartnerMonitor {
   private BitSet partnerIds = new BitSet();
   private long outageAtMillis = Long.MIN_VALUE / 2;
 
-  PartnerMonitor(
-      Clock clock, Links links, RecordLog recordLog, LocalPost localPost, Membership membership) {
-    this.recordLog = recordLog;
+  PartnerMonitor(Clock clock, Links links, LocalPost localPost, Membership membership) {
     this.clock = clock;
     this.links = links;
     this.localPost = localPost;
@@ -182,27 +177,6 @@ final class PartnerMonitor {
     return assessPartner(candidate) == Verdict.FAILED
         || !membership.isAvailable(candidate.postId())
         || hasStalledDisk(candidate.postId());
-  }
-
-  /**
-   * Returns whether the link or the disk of {@code standbyId} shows a sign that often precedes its
-   * failure, and as often passes.
-   *
-   * @param noticeWaitMillis how long a result of this owner has waited for it, or 0
-   */
-  boolean isStrained(int standbyId, long noticeWaitMillis) {
-    SelfAssessment self = membership.getSelfAssessment();
-    long roundTripMillis = links.getRoundTripMillis(standbyId);
-    // If neither the path nor this post explains the wait, the standby's disk does.
-    return self.isPeerLinkFull(standbyId)
-        || (noticeWaitMillis > roundTripMillis + OVERDUE_SYNC_MILLIS
-            && !membership.hasRadioEnd(standbyId)
-            && !self.hasShortQueue(standbyId)
-            && links.getQueuedBytes(standbyId, Channel.LOG) == 0
-            && links.getUnacknowledgedMillis(standbyId) < roundTripMillis + OVERDUE_SYNC_MILLIS / 2
-            && recordLog.getSyncWaitMillis() < OVERDUE_SYNC_MILLIS / 2
-            && !recordLog.isSlow()
-            && !self.isOverloaded());
   }
 
   /** Returns whether this owner's entries queue for {@code slowId}, and not for {@code otherId}. */

@@ -1,7 +1,7 @@
 package org.trackpicture.core.ownership;
 
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,11 +15,9 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.consensus.Consensus;
-import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.ownership.PartnerMonitor.Verdict;
-import org.trackpicture.core.placement.PlacementPolicy;
 
 /**
  * Decides which grant this post proposes after the present one. Any member can propose a grant of
@@ -39,6 +37,8 @@ import org.trackpicture.core.placement.PlacementPolicy;
  *       member is healthy again.
  *   <li>Any state to {@code PROPOSED}: a forced recovery has merged the reachable logs.
  * </ul>
+ *
+ * <p>A member that leaves the vote on a grant of present members to another stays in its state.
  */
 final class Reconfiguration {
   enum State {
@@ -73,13 +73,12 @@ final class Reconfiguration {
   private final @Nullable OwnerRole owner;
   private final Set<Integer> avoidedIds = new HashSet<>();
 
-  /** The group of a planned move with its owner first, or the standbys of a recovery; or empty. */
+  /** The group of a planned move with its owner first, or empty. */
   private List<Integer> plannedIds = List.of();
 
   private boolean hasFailure;
   private long retryMillis = Long.MIN_VALUE;
-  private int foreignRound;
-  private long foreignRoundSinceMillis;
+  private long ballotHeldMillis;
 
   Reconfiguration(
       Clock clock,
@@ -105,6 +104,7 @@ final class Reconfiguration {
     local = membership.getLocalIncarnation();
     partners = member.getPartners();
     owner = member.getOwnerRole();
+    ballotHeldMillis = clock.getMonotonicMillis();
   }
 
   ShardRecovery getRecovery() {
@@ -112,7 +112,7 @@ final class Reconfiguration {
   }
 
   private State getState() {
-    if (member.hasProposed()) {
+    if (proposer.isProposalFinal()) {
       return State.PROPOSED;
     } else if (!copies.isEmpty()) {
       return State.COPYING;
@@ -123,8 +123,9 @@ final class Reconfiguration {
   /** Reacts to failed members, and continues a copy. This is on the critical path of a takeover. */
   void checkMembers() {
     State state = getState();
-    if (state == State.PROPOSED && proposer.getDelegateId() != Placement.NO_POST) {
-      watchDelegate();
+    Incarnation delegate = proposer.getDelegate();
+    if (state == State.PROPOSED && delegate != null) {
+      watchDelegate(delegate);
     }
     if (state == State.PROPOSED || (state == State.ACTIVE && partners.isEmpty())) {
       return;
@@ -170,44 +171,37 @@ final class Reconfiguration {
   private void checkPartners() {
     Map<Incarnation, Verdict> verdicts = assessPartners();
     Verdict worst = Collections.max(verdicts.values());
-    if (worst != Verdict.HEALTHY && !leavesVotesToFastPosts()) {
-      // The silent member can have started a vote, which a prepare phase would only defeat.
-
-      consensus.completeProposal(grant.shard());
-    }
-    if (worst.compareTo(Verdict.SUSPECT) >= 0 && needsPreparePhase(verdicts)) {
-      prepareEpoch();
-    }
-
     if (worst == Verdict.HEALTHY
         && member.hasBrokenStream()
         && (awaitsTakeover() || awaitsIncarnation())) {
       return;
     }
     boolean isHandoffAbandoned = owner != null && owner.isStopped() && plannedIds.isEmpty();
-    if (worst == Verdict.FAILED || member.hasBrokenStream() || isHandoffAbandoned) {
-      hasFailure = true;
+    hasFailure = worst == Verdict.FAILED || member.hasBrokenStream() || isHandoffAbandoned;
+    Grant delegated = proposer.findDelegatedProposal();
+    if (hasFailure) {
       plannedIds = List.of();
       replaceFailedMembers(verdicts);
-      return;
-    }
-    hasFailure = false;
-    Grant delegated = proposer.findDelegatedProposal();
-    if (delegated != null && canAdoptProposal(delegated, verdicts)) {
-      proposer.proposeGrant(delegated);
+    } else if (delegated != null && canAdoptProposal(delegated, verdicts)) {
+      proposer.runVote(delegated);
     } else if (owner != null && !plannedIds.isEmpty()) {
       if (worst == Verdict.HEALTHY) {
         continuePlannedMove(owner, verdicts);
       }
-    } else if (worst == Verdict.SUSPECT
-        && !verdicts.containsValue(Verdict.HEALTHY)
-        && !membership.getSelfAssessment().isOverloaded()
-        && !leavesVotesToFastPosts()) {
-      // Any earlier, a radio would choose its candidate before it knows which posts are lost.
-      copyToReplacement();
     } else if (verdicts.containsValue(Verdict.HEALTHY)) {
       setCandidates(List.of(), false);
-      keepBallotReady();
+      proposer.expireProposal();
+      if (worst == Verdict.HEALTHY) {
+        regainBallot();
+      }
+    } else if (worst == Verdict.SUSPECT
+        && !membership.getSelfAssessment().isOverloaded()
+        && !isRadioNearFastPosts()) {
+      // Any earlier, a radio would choose its candidate before it knows which posts are lost.
+      copyToReplacement();
+    }
+    if (worst.compareTo(Verdict.SUSPECT) >= 0 && !proposer.isProposalFinal()) {
+      prepareVote(selectRunner(verdicts));
     }
   }
 
@@ -233,123 +227,76 @@ final class Reconfiguration {
   }
 
   /**
-   * Returns the member that runs the group's votes. The holder of the highest ballot comes first,
-   * because it needs no prepare phase, and then the nearest member. A radio's vote would be slow,
-   * unless the radios are the quorum.
+   * A proposer needs no disk, so a member whose disk has stalled can run the vote that removes it.
    */
-  private Incarnation selectVoteRunner(Map<Incarnation, Verdict> verdicts) {
-    Incarnation holder = consensus.getBallotHolder(grant);
-    return Stream.of(holder, grant.owner(), grant.getLastStandby(), grant.standby())
-        .filter(other -> other.equals(local) || verdicts.get(other) == Verdict.HEALTHY)
-        .min(Comparator.comparingInt(other -> rankVoteRunner(other.postId(), other.equals(holder))))
-        .orElseThrow();
+  private Incarnation selectRunner(Map<Incarnation, Verdict> verdicts) {
+    return proposer.selectRunner(
+        Stream.of(grant.owner(), grant.getLastStandby(), grant.standby())
+            .filter(
+                other ->
+                    other.equals(local)
+                        || verdicts.get(other) == Verdict.HEALTHY
+                        || (partnerMonitor.hasStalledDisk(other.postId())
+                            && partnerMonitor.assessPartner(other) == Verdict.HEALTHY))
+            .toList(),
+        copies.getCandidates());
   }
 
-  private int rankVoteRunner(int postId, boolean holdsBallot) {
-    if (membership.isRadio(postId) && !(holdsBallot && membership.getRoster().hasRadioQuorum())) {
-      return Integer.MAX_VALUE;
-    }
-    float delayMillis = membership.getLinkDelayMillis(postId);
-    return holdsBallot ? -1 : Math.round(delayMillis / PlacementPolicy.DELAY_CLASS_MILLIS);
+  private void proposeGroup(
+      List<Incarnation> group, Grant.Reason reason, Map<Incarnation, Verdict> verdicts) {
+    proposer.proposeThrough(proposer.createProposal(group, reason), selectRunner(verdicts));
   }
 
-  private boolean needsPreparePhase(Map<Incarnation, Verdict> verdicts) {
-    return selectVoteRunner(verdicts).equals(local)
-        && !(local.equals(grant.getBallotOwner())
-            && local.equals(consensus.getBallotHolder(grant)));
-  }
-
-  private void proposeGrant(
-      Incarnation nextOwner,
-      List<Incarnation> standbys,
-      Grant.Reason reason,
-      Map<Incarnation, Verdict> verdicts) {
-    Grant proposal = proposer.createProposal(nextOwner, standbys, reason);
-    Incarnation runner = selectVoteRunner(verdicts);
-    if (runner.equals(local) || member.hasProposed()) {
-      proposer.proposeGrant(proposal);
-    } else {
-      proposer.delegateProposal(proposal, runner.postId());
-    }
-  }
-
-  /**
-   * A member takes its vote back from a delegate that fails, or that does not decide it in time.
-   */
-  private void watchDelegate() {
+  /** Takes a final proposal back from a delegate that fails, or that does not decide it in time. */
+  private void watchDelegate(Incarnation delegate) {
     Map<Incarnation, Verdict> verdicts = assessPartners();
-    Verdict verdict = verdicts.get(getIncarnations(List.of(proposer.getDelegateId())).get(0));
+    Verdict verdict = verdicts.getOrDefault(delegate, partnerMonitor.assessPartner(delegate));
     // While an announcement is on its way, two members can each leave the vote to the other.
-    boolean isMutual =
-        proposer.findDelegatedProposal() != null && selectVoteRunner(verdicts).equals(local);
     if (verdict == Verdict.FAILED
-        || isMutual
-        || proposer.getProposalAgeMillis() > TimeBase.VOTE_BOUND_MILLIS) {
-      if (verdicts.containsValue(Verdict.HEALTHY)
-          && verdicts.containsValue(Verdict.FAILED)
-          && !member.lacksRecoveredLog()) {
-        proposeSurvivors(verdicts);
-      } else {
-        proposer.proposeGrant(
-            removeFailedStandbys(Objects.requireNonNull(proposer.getOwnProposal()), verdicts));
+        || proposer.isDelegateOverdue()
+        || proposer.findDelegatedProposal() != null) {
+      Grant proposal = Objects.requireNonNull(proposer.getOwnProposal());
+      List<Incarnation> group = new ArrayList<>(proposal.getMembers());
+      if (group.removeIf(named -> verdicts.get(named) == Verdict.FAILED)
+          && !group.contains(local)) {
+        group.add(0, local);
       }
+      proposer.runVote(
+          group.size() < 2 ? proposal : proposer.createProposal(group, proposal.reason()));
     } else if (verdict == Verdict.SUSPECT) {
-      consensus.completeProposal(grant.shard());
-      if (needsPreparePhase(verdicts)) {
-        prepareEpoch();
-      }
+      prepareVote(local);
     }
-  }
-
-  private Grant removeFailedStandbys(Grant proposal, Map<Incarnation, Verdict> verdicts) {
-    List<Incarnation> standbys =
-        proposal.standbys().stream()
-            .filter(standby -> verdicts.get(standby) != Verdict.FAILED)
-            .toList();
-    return standbys.isEmpty()
-        ? proposal
-        : proposer.createProposal(proposal.owner(), standbys, proposal.reason());
   }
 
   private void replaceFailedMembers(Map<Incarnation, Verdict> verdicts) {
-    boolean hasHealthyPartner = verdicts.containsValue(Verdict.HEALTHY);
     boolean hasOwnerFailed = verdicts.get(grant.owner()) == Verdict.FAILED;
+    Grant.Reason reason = hasOwnerFailed ? Grant.Reason.TAKEOVER : Grant.Reason.STANDBY_REPLACEMENT;
     if (hasOwnerFailed) {
       member.sealLog();
     }
     if (hasOwnerFailed && member.lacksRecoveredLog()) {
       recovery.repeatForcedRecovery();
-    } else if (hasHealthyPartner) {
+    } else if (verdicts.containsValue(Verdict.HEALTHY)) {
       setCandidates(List.of(), false);
-      proposeSurvivors(verdicts);
+      // The first standby stays the publisher if the last one is known to hold this epoch's log.
+      Incarnation last = grant.getLastStandby();
+      Incarnation successor =
+          verdicts.get(last) == Verdict.HEALTHY && member.hasGivenNotice(last) ? last : local;
+      proposeGroup(
+          Stream.concat(
+                  Stream.of(hasOwnerFailed ? successor : grant.owner()), grant.standbys().stream())
+              .filter(other -> verdicts.get(other) != Verdict.FAILED)
+              .distinct()
+              .toList(),
+          reason,
+          verdicts);
     } else {
       // A partner that is only silent is dropped too, if a candidate has the log before its return.
       copyToReplacement();
       if ((owner != null || hasOwnerFailed) && !copies.isEmpty() && copies.isComplete()) {
-        proposeGrant(
-            local,
-            copies.getCandidates(),
-            hasOwnerFailed ? Grant.Reason.TAKEOVER : Grant.Reason.STANDBY_REPLACEMENT,
-            verdicts);
+        proposeGroup(List.of(local, copies.getCandidates().get(0)), reason, verdicts);
       }
     }
-  }
-
-  private void proposeSurvivors(Map<Incarnation, Verdict> verdicts) {
-    boolean hasOwnerFailed = verdicts.get(grant.owner()) == Verdict.FAILED;
-    // The first standby stays the publisher if the last one is known to hold this epoch's log.
-    Incarnation last = grant.getLastStandby();
-    Incarnation successor =
-        verdicts.get(last) == Verdict.HEALTHY && member.hasGivenNotice(last) ? last : local;
-    Incarnation nextOwner = hasOwnerFailed ? successor : grant.owner();
-    proposeGrant(
-        nextOwner,
-        grant.standbys().stream()
-            .filter(
-                standby -> !standby.equals(nextOwner) && verdicts.get(standby) != Verdict.FAILED)
-            .toList(),
-        hasOwnerFailed ? Grant.Reason.TAKEOVER : Grant.Reason.STANDBY_REPLACEMENT,
-        verdicts);
   }
 
   /** Keeps one candidate, which is enough to save again. A third member is added afterwards. */
@@ -415,14 +362,14 @@ final class Reconfiguration {
       return;
     }
     if (copies.isEmpty()) {
-      List<Integer> standbyIds = selectCandidates();
-      setCandidates(standbyIds, true);
-      plannedIds = standbyIds;
+      setCandidates(selectCandidates(), true);
     }
-    prepareEpoch();
+    Incarnation runner = proposer.selectRunner(List.of(local), copies.getCandidates());
+    prepareVote(runner);
     if (!copies.isEmpty() && copies.isComplete()) {
-      proposer.proposeGrant(
-          proposer.createProposal(local, getIncarnations(plannedIds), Grant.Reason.DISK_RECOVERY));
+      List<Incarnation> group =
+          Stream.concat(Stream.of(local), copies.getCandidates().stream()).toList();
+      proposer.proposeThrough(proposer.createProposal(group, Grant.Reason.DISK_RECOVERY), runner);
     }
   }
 
@@ -461,12 +408,11 @@ final class Reconfiguration {
         return;
       }
       copies.closeGate();
-      if ((needsPreparePhase(verdicts) && !prepareEpoch()) || !copies.isComplete()) {
+      if (!prepareVote(selectRunner(verdicts)) || !copies.isComplete()) {
         return;
       }
     }
-    List<Incarnation> group = getIncarnations(plannedIds);
-    if (!group.get(0).equals(local)) {
+    if (plannedIds.get(0) != local.postId()) {
       // The successor cannot tell the results of this owner's last updates.
       owner.stopSequencing();
       if (owner.hasPendingResults()
@@ -475,56 +421,28 @@ final class Reconfiguration {
         return;
       }
     }
-    proposeGrant(group.get(0), group.subList(1, group.size()), Grant.Reason.HANDOFF, verdicts);
-  }
-
-  /** Returns the members and candidates that run at {@code postIds}. */
-  private List<Incarnation> getIncarnations(List<Integer> postIds) {
     Map<Integer, Incarnation> holdersByPost = new HashMap<>();
     Stream.concat(grant.getMembers().stream(), copies.getCandidates().stream())
         .forEach(holder -> holdersByPost.put(holder.postId(), holder));
-    return postIds.stream()
-        .map(postId -> Objects.requireNonNull(holdersByPost.get(postId)))
-        .toList();
+    proposeGroup(
+        plannedIds.stream().map(holdersByPost::get).toList(), Grant.Reason.HANDOFF, verdicts);
   }
 
-  private boolean leavesVotesToFastPosts() {
+  private boolean isRadioNearFastPosts() {
     return membership.isRadio(local.postId()) && membership.getPlanner().hearsFastPost();
   }
 
-  /** Returns whether this post need not wait for a prepare phase. */
-  private boolean prepareEpoch() {
-    boolean isVoteLocal =
-        copies.isUrgent()
-            && copies.getCandidates().stream()
-                .anyMatch(
-                    candidate -> !consensus.getProposer().isFasterThrough(candidate.postId()));
-    if (leavesVotesToFastPosts() && !isVoteLocal) {
-      return true;
-    }
-    consensus.prepareEpoch(grant.shard(), grant.epoch() + 1);
-    return consensus.getProposer().isPrepared(Decree.getRegister(grant.shard()));
+  /** A radio that has no candidate yet will probably find a faster runner. */
+  private boolean prepareVote(Incarnation runner) {
+    return (copies.isEmpty() && isRadioNearFastPosts()) || proposer.prepareVote(runner);
   }
 
-  /**
-   * The owner prepares while the standby with the first ballot is strained. That standby needs no
-   * prepare phase, unless another post's has defeated its ballot.
-   */
-  private void keepBallotReady() {
-    if (owner != null
-        && partnerMonitor.isStrained(
-            grant.getBallotOwner().postId(), owner.getNoticeWaitMillis(grant.getBallotOwner()))) {
-      prepareEpoch();
-    } else if (local.equals(grant.getBallotOwner())) {
-      long nowMillis = clock.getMonotonicMillis();
-      int round = consensus.getForeignRound(grant.shard(), grant.epoch() + 1);
-      if (round != foreignRound) {
-        foreignRound = round;
-        foreignRoundSinceMillis = nowMillis;
-      }
-      if (round > 0 && nowMillis - foreignRoundSinceMillis >= RETRY_DELAY_MILLIS) {
-        prepareEpoch();
-      }
+  /** A false suspicion leaves the highest ballot with a member whose loss would need two phases. */
+  private void regainBallot() {
+    if (!local.equals(grant.getBallotOwner()) || consensus.getBallotHolder(grant).equals(local)) {
+      ballotHeldMillis = clock.getMonotonicMillis();
+    } else if (clock.getMonotonicMillis() - ballotHeldMillis >= RETRY_DELAY_MILLIS) {
+      prepareVote(local);
     }
   }
 }

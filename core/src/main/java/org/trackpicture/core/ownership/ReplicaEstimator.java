@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.replication.log.LogReplication;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.track.TrackState;
@@ -25,11 +26,13 @@ final class ReplicaEstimator {
   private record Sample(long timeMillis, long index) {}
 
   private final ClusterView view;
+  private final LogReplication logs;
   private final ShardReplica replica;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
 
-  ReplicaEstimator(ClusterView view, ShardReplica replica) {
+  ReplicaEstimator(ClusterView view, LogReplication logs, ShardReplica replica) {
     this.view = view;
+    this.logs = logs;
     this.replica = replica;
   }
 
@@ -42,9 +45,9 @@ final class ReplicaEstimator {
     }
   }
 
-  /** Returns an index that a post which follows the log has reached, or 0. */
-  long estimateFollowerIndex() {
-    return samples.isEmpty()
+  /** Returns an index that the replica of {@code postId} has reached, or 0 if it follows no log. */
+  long estimateIndex(int postId, boolean wasStandby) {
+    return samples.isEmpty() || !(wasStandby || logs.isFollower(postId))
         ? 0
         : findSavedIndex(
             Math.max(

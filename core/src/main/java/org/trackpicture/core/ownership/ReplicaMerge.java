@@ -1,7 +1,9 @@
 package org.trackpicture.core.ownership;
 
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -10,6 +12,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.codec.TrackDecoder;
+import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.facts.Restorations;
 import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
@@ -21,7 +24,10 @@ import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.MalformedDataException;
 
-/** Builds the first log of a new generation from this post's log and the reachable replicas. */
+/**
+ * Both ends of the exchange that builds a new generation's log from one log and the reachable
+ * replicas.
+ */
 final class ReplicaMerge {
   private static final long TIMEOUT_MILLIS = 9_000;
 
@@ -31,7 +37,6 @@ final class ReplicaMerge {
   private final Clock clock;
   private final ClusterSettings settings;
   private final Membership membership;
-  private final ShardMember member;
   private final TaskQueue tasks;
 
   /** Belongs to {@code tasks} until it is proposed. */
@@ -42,22 +47,15 @@ final class ReplicaMerge {
 
   private final Set<Integer> unansweredIds = new TreeSet<>();
   private final Set<Integer> answeredIds = new TreeSet<>();
-  private final long deadlineMillis;
-  private final boolean isUnanimous;
   private final Messenger messenger;
+  private final Dissemination dissemination;
   private final Grant grant;
-  private final long ownWatermark;
   private int holderId = Placement.NO_POST;
   private long baseIndex;
+  private long deadlineMillis;
+  private boolean isUnanimous;
   private boolean hasLostAnswer;
 
-  /**
-   * A forced recovery reads every replica; a disk recovery only those ahead of its log.
-   *
-   * @param isUnanimous whether this is the recovery after a fence, which must lose nothing that a
-   *     survivor holds. It waits for every member without a timeout. All shards recover at once, so
-   *     a peer sends its state only if that is ahead of this post's replica.
-   */
   ReplicaMerge(
       Clock clock,
       Background background,
@@ -65,34 +63,33 @@ final class ReplicaMerge {
       Messenger messenger,
       Membership membership,
       Dissemination dissemination,
-      ShardMember member,
-      Grant grant,
-      Grant.Reason reason,
-      boolean isUnanimous) {
+      Grant grant) {
     this.clock = clock;
     this.settings = settings;
-    this.membership = membership;
-    this.isUnanimous = isUnanimous;
-    this.member = member;
-    tasks = new TaskQueue(background);
     this.messenger = messenger;
+    this.membership = membership;
+    this.dissemination = dissemination;
     this.grant = grant;
-    ownWatermark = dissemination.getWatermark(grant.shard());
-    deadlineMillis =
-        clock.getMonotonicMillis()
-            + (reason == Grant.Reason.FORCED_RECOVERY ? FORCED_TIMEOUT_MILLIS : TIMEOUT_MILLIS);
+    tasks = new TaskQueue(background);
   }
 
   /**
-   * Starts from the log of {@code holderId}, or else from this post's. Only posts with an index
-   * above {@code baseIndex} add their states.
+   * Starts from the log of {@code holderId}, or else from {@code ownLog}.
+   *
+   * @param baseIndex only posts with a higher index add their states; -1 in a forced recovery
+   * @param isUnanimous whether this is the recovery after a fence, which must lose nothing that a
+   *     survivor holds. It waits for every member without a timeout. All shards recover at once, so
+   *     a peer sends its state only if that is ahead of this post's replica.
    */
-  void startMerge(int holderId, long baseIndex) {
+  void startMerge(ShardLog ownLog, int holderId, long baseIndex, boolean isUnanimous) {
     this.holderId = holderId;
     this.baseIndex = baseIndex;
+    this.isUnanimous = isUnanimous;
+    deadlineMillis =
+        clock.getMonotonicMillis() + (baseIndex < 0 ? FORCED_TIMEOUT_MILLIS : TIMEOUT_MILLIS);
     if (holderId == Placement.NO_POST) {
-      LogBatch ownLog = member.getStoredLog().getLog().createSnapshot();
-      tasks.addComputation(() -> log.applyBatch(ownLog));
+      LogBatch snapshot = ownLog.createSnapshot();
+      tasks.addComputation(() -> log.applyBatch(snapshot));
     }
     IntStream.range(0, membership.getRoster().posts().size())
         .filter(membership::isReachable)
@@ -102,16 +99,48 @@ final class ReplicaMerge {
 
   private void sendQuery(int postId) {
     long knownIndex =
-        isUnanimous && postId != membership.getLocalPostId() ? ownWatermark : baseIndex;
+        isUnanimous && postId != membership.getLocalPostId()
+            ? dissemination.getWatermark(grant.shard())
+            : baseIndex;
     messenger.sendToMember(postId, new ReplicaQuery(grant, postId == holderId ? -1 : knownIndex));
+  }
+
+  /** Answers the merge of another post. */
+  void answerQuery(int senderId, ReplicaQuery query, ShardLog storedLog) {
+    int shard = grant.shard();
+    // A deposed owner's log can end in unsaved updates, and a recovery from disks has a better one.
+    ShardLog ownLog = query.knownIndex() < 0 || grant.isFence() ? storedLog : new ShardLog();
+    Consumer<byte[]> sender =
+        bytes -> messenger.sendToMember(senderId, new ReplicaAnswer(shard, grant.epoch(), bytes));
+    long watermark = dissemination.getWatermark(shard);
+    if (Math.max(watermark, ownLog.getIndex()) <= query.knownIndex()) {
+      sender.accept(new byte[0]);
+      return;
+    }
+    LogBatch replica =
+        new LogBatch(
+            watermark,
+            dissemination.getVersionFloor(shard),
+            dissemination.getTracks(shard),
+            List.of(),
+            List.of());
+    LogBatch ownSnapshot = ownLog.createSnapshot();
+    tasks.addTask(
+        () -> {
+          log.applyBatch(replica);
+          // An expired state must reach the receiver too, which can hold an older one of that
+          // track.
+          log.mergeSnapshot(ownSnapshot, state -> false);
+          return log.createSnapshot()
+              .withoutTables()
+              .compressBatch(new TrackEncoder(settings.precision()));
+        },
+        sender);
   }
 
   void onAnswer(int senderId, ReplicaAnswer answer) {
     answeredIds.add(senderId);
-    if (!unansweredIds.remove(senderId) || member.hasProposed()) {
-      return;
-    }
-    if (answer.snapshot().length > 0) {
+    if (unansweredIds.remove(senderId) && answer.snapshot().length > 0) {
       ExpiryTime expiryTime = membership.getExpiryTime();
       tasks.addComputation(() -> mergeAnswer(senderId, answer, expiryTime));
     }
@@ -168,9 +197,6 @@ final class ReplicaMerge {
 
   /** Returns the merged log, or null until it is complete. */
   @Nullable ShardLog findMergedLog() {
-    if (!isComplete() || !hasQuorumAnswered() || !tasks.isIdle() || lacksHolderLog()) {
-      return null;
-    }
-    return log;
+    return isComplete() && !hasFailed() && tasks.isIdle() ? log : null;
   }
 }

@@ -1,11 +1,14 @@
 package org.trackpicture.core.ownership;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
+import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Clock;
@@ -34,11 +37,8 @@ final class RoleConfirmation {
   /** A longer round trip comes from a queue, which need not delay the successor. */
   private static final long MAX_ROUND_TRIP_MILLIS = 1_300;
 
-  /** One member's answer about one shard. */
-  private static final class Confirmation {
-    private long validUntilMillis = Long.MIN_VALUE;
-    private long confirmedUntilMillis = Long.MIN_VALUE;
-  }
+  /** A member's last answer, which arrived or was due at {@code dueMillis}. */
+  private record Answer(long dueMillis, long excessDelayMillis, Set<Integer> shards) {}
 
   private final Clock clock;
 
@@ -49,10 +49,10 @@ final class RoleConfirmation {
   private final GrantTable grants;
   private final Interval queryInterval = new Interval();
 
-  /** By shard and then by post. */
-  private final Map<Integer, Map<Integer, Confirmation>> confirmations = new TreeMap<>();
+  /** The other members of each shard of which this post is the first standby. */
+  private final Map<Integer, List<Incarnation>> partnersByShard = new TreeMap<>();
 
-  private final Map<Integer, Long> excessDelayMillisByPost = new HashMap<>();
+  private final Map<Integer, Answer> answersByPost = new HashMap<>();
 
   /** The standby that this member has confirmed last. */
   private final Map<Integer, Integer> confirmedIdsByShard = new HashMap<>();
@@ -78,25 +78,22 @@ final class RoleConfirmation {
   }
 
   void onGrant(Grant grant) {
-    confirmations.remove(grant.shard());
+    partnersByShard.remove(grant.shard());
+    answersByPost.values().forEach(answer -> answer.shards().remove(grant.shard()));
     if (grant.standby().equals(localPost.getIncarnation())) {
-      Map<Integer, Confirmation> confirmationsByPost = new TreeMap<>();
-      members
-          .get(grant.shard())
-          .getPartners()
-          .forEach(partner -> confirmationsByPost.put(partner.postId(), new Confirmation()));
-      confirmations.put(grant.shard(), confirmationsByPost);
+      partnersByShard.put(grant.shard(), members.get(grant.shard()).getPartners());
       hasNewRole = true;
     }
   }
 
   void runDueTasks(long nowMillis) {
-    confirmations.forEach(this::confirmStandby);
+    partnersByShard.forEach(this::confirmStandby);
     if (queryInterval.isDue(nowMillis, QUERY_INTERVAL_MILLIS) || hasNewRole) {
       hasNewRole = false;
       RoleQuery query = new RoleQuery(nowMillis);
-      confirmations.values().stream()
-          .flatMap(confirmationsByPost -> confirmationsByPost.keySet().stream())
+      partnersByShard.values().stream()
+          .flatMap(List::stream)
+          .map(Incarnation::postId)
           .distinct()
           .filter(postId -> localPost.getRoster().isMember(postId) && !links.isSuspected(postId))
           .forEach(postId -> messenger.sendToMember(postId, query));
@@ -115,18 +112,18 @@ final class RoleConfirmation {
     }
   }
 
-  private void confirmStandby(int shard, Map<Integer, Confirmation> confirmationsByPost) {
+  private void confirmStandby(int shard, List<Incarnation> partners) {
     long untilMillis = Long.MAX_VALUE;
-    for (var entry : confirmationsByPost.entrySet()) {
-      Confirmation confirmation = entry.getValue();
-      if (clock.getMonotonicMillis() <= confirmation.validUntilMillis) {
-        confirmation.confirmedUntilMillis =
-            Math.max(
-                confirmation.confirmedUntilMillis,
-                links.getLastConfirmedMillis(entry.getKey())
-                    - excessDelayMillisByPost.getOrDefault(entry.getKey(), 0L));
+    for (Incarnation partner : partners) {
+      Answer answer = answersByPost.get(partner.postId());
+      if (answer == null || !answer.shards().contains(shard)) {
+        return;
       }
-      untilMillis = Math.min(untilMillis, confirmation.confirmedUntilMillis);
+      boolean isValid = clock.getMonotonicMillis() <= answer.dueMillis() + VALIDITY_MILLIS;
+      long heardMillis = isValid ? links.getLastConfirmedMillis(partner.postId()) : Long.MIN_VALUE;
+      untilMillis =
+          Math.min(
+              untilMillis, Math.max(answer.dueMillis(), heardMillis) - answer.excessDelayMillis());
     }
     grants.confirmStandby(shard, untilMillis);
   }
@@ -181,15 +178,9 @@ final class RoleConfirmation {
     if (answer.sentMillis() <= clock.getMonotonicMillis()) {
       long usualMillis = Math.min(MAX_ROUND_TRIP_MILLIS, links.getRoundTripMillis(senderId));
       long dueMillis = Math.min(clock.getMonotonicMillis(), answer.sentMillis() + usualMillis);
-      excessDelayMillisByPost.put(senderId, answer.excessDelayMillis());
-      for (int shard : answer.shards()) {
-        Confirmation confirmation = confirmations.getOrDefault(shard, Map.of()).get(senderId);
-        if (confirmation != null) {
-          confirmation.validUntilMillis = dueMillis + VALIDITY_MILLIS;
-          confirmation.confirmedUntilMillis =
-              Math.max(confirmation.confirmedUntilMillis, dueMillis - answer.excessDelayMillis());
-        }
-      }
+      answersByPost.put(
+          senderId,
+          new Answer(dueMillis, answer.excessDelayMillis(), new HashSet<>(answer.shards())));
     }
   }
 }

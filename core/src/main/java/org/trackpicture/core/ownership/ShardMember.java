@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
@@ -9,20 +10,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ExpiryTime;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.host.Clock;
-import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.ownership.CommitTracker.Commit;
 import org.trackpicture.core.ownership.ShardMessages.Append;
-import org.trackpicture.core.ownership.ShardMessages.LogSummary;
 import org.trackpicture.core.ownership.ShardMessages.Notice;
 import org.trackpicture.core.ownership.TransferMessages.CopyAcknowledgement;
 import org.trackpicture.core.ownership.TransferMessages.TransferRejection;
@@ -39,17 +36,17 @@ import org.trackpicture.core.track.Result;
  */
 final class ShardMember {
   private final Clock clock;
-  private final RecordLog recordLog;
-  private final LocalPost localPost;
+  private final ClusterSettings settings;
   private final Membership membership;
   private final LogReplication logs;
   private final PartnerMonitor partnerMonitor;
   private final OwnershipFactory factory;
-  private final int shard;
   private final StoredLog storedLog;
-  private final ReplicaEstimator estimator;
+  private final ShardSender sender;
   private final ShardReceiver receiver;
+  private final CandidateCopies copies;
   private final GrantProposer proposer;
+  private final int shard;
   private final RequestQueue waitingRequests;
 
   /** By sender, the last notice of an epoch that this post has yet to learn. */
@@ -64,7 +61,6 @@ final class ShardMember {
   private @Nullable OwnerRole ownerRole;
   private @Nullable StandbyRole standbyRole;
   private @Nullable CommitTracker commits;
-  private @Nullable CandidateCopies copies;
 
   /** The log of this post's forced recovery, which is stored only if the proposal wins. */
   private @Nullable ShardLog proposedLog;
@@ -78,28 +74,26 @@ final class ShardMember {
 
   ShardMember(
       Clock clock,
-      RecordLog recordLog,
-      LocalPost localPost,
+      ClusterSettings settings,
       Membership membership,
       LogReplication logs,
       PartnerMonitor partnerMonitor,
-      ReplicaEstimator estimator,
-      GrantProposer proposer,
       OwnershipFactory factory,
       int shard) {
     this.clock = clock;
-    this.recordLog = recordLog;
-    this.localPost = localPost;
+    this.settings = settings;
     this.membership = membership;
     this.logs = logs;
     this.partnerMonitor = partnerMonitor;
-    this.estimator = estimator;
-    this.proposer = proposer;
     this.factory = factory;
     this.shard = shard;
-    storedLog = new StoredLog(shard, recordLog, clock);
-    receiver = factory.createShardReceiver(storedLog, shard, this::onEpochStored);
+    storedLog = factory.createStoredLog(shard);
+    sender = factory.createShardSender(storedLog);
+    receiver = factory.createShardReceiver(storedLog, this::onEpochStored);
+    copies = factory.createCandidateCopies(storedLog, sender);
+    proposer = factory.createGrantProposer(shard);
     waitingRequests = new RequestQueue(clock, this::sequenceOrRefuse);
+    storedLog.setBatchListener(copies::onBatchStored);
   }
 
   int getShard() {
@@ -119,7 +113,7 @@ final class ShardMember {
   }
 
   CandidateCopies getCopies() {
-    return Objects.requireNonNull(copies);
+    return copies;
   }
 
   @Nullable Grant getGrant() {
@@ -178,9 +172,7 @@ final class ShardMember {
 
   void addMonitoredIds(BitSet postIds) {
     partners.forEach(partner -> postIds.set(partner.postId()));
-    if (copies != null) {
-      copies.getCandidates().forEach(candidate -> postIds.set(candidate.postId()));
-    }
+    copies.getCandidates().forEach(candidate -> postIds.set(candidate.postId()));
     proposer.addMonitoredIds(postIds);
   }
 
@@ -188,32 +180,27 @@ final class ShardMember {
   void proposeNewLog(ShardLog log, List<Integer> standbyIds, Grant.Reason reason) {
     if (!standbyIds.isEmpty()) {
       proposedLog = log;
-      proposer.proposeGrant(
-          proposer.createProposal(
-              localPost.getIncarnation(),
-              standbyIds.stream()
-                  .map(postId -> new Incarnation(postId, localPost.getIncarnationNumber(postId)))
-                  .toList(),
-              reason));
+      List<Incarnation> group = new ArrayList<>(List.of(membership.getLocalIncarnation()));
+      standbyIds.forEach(postId -> group.add(membership.getIncarnation(postId)));
+      proposer.runVote(proposer.createProposal(group, reason));
     }
   }
 
   void onGrant(Grant newGrant) {
-    Incarnation local = localPost.getIncarnation();
+    Incarnation local = membership.getLocalIncarnation();
     if (ownerRole != null) {
       ownerRole.endEpoch();
     }
-    Predicate<Incarnation> isAtEnd = findStandbysAtEnd(newGrant)::contains;
+    List<Incarnation> standbysAtEnd = findStandbysAtEnd(newGrant);
     List<Incarnation> previousStandbys = grant == null ? List.of() : grant.standbys();
     // The first grant is the stored one, after which this post can have become a candidate.
     boolean isRestored = grant == null;
     endRoles(newGrant);
     grant = newGrant;
 
-    recordLog.recordGeneration(newGrant.generation());
+    sender.onGrant(newGrant);
     receiver.onGrant(newGrant);
-    copies = factory.createCandidateCopies(storedLog, estimator, newGrant);
-    storedLog.setBatchListener(copies::onBatchStored);
+    copies.onGrant(newGrant);
     boolean isMember = newGrant.getMembers().contains(local);
     partners =
         newGrant.getMembers().stream().filter(other -> isMember && !other.equals(local)).toList();
@@ -221,14 +208,9 @@ final class ShardMember {
     if (commits != null && newGrant.owner().equals(local)) {
       int logEpoch = storeEpochStart(newGrant);
       if (ownerRole == null) {
-        ownerRole = factory.createOwnerRole(storedLog, newGrant);
+        ownerRole = factory.createOwnerRole(storedLog, sender, copies, newGrant);
       }
-      ownerRole.startEpoch(
-          newGrant,
-          factory.startStandbyStream(
-              storedLog, estimator, newGrant, logEpoch, isAtEnd, previousStandbys),
-          commits,
-          copies);
+      ownerRole.startEpoch(newGrant, logEpoch, standbysAtEnd, previousStandbys);
     } else if (commits != null) {
       standbyRole = factory.createStandbyRole(storedLog, commits, newGrant);
     } else if (!isRestored && !mayNeedLog(newGrant, local.postId())) {
@@ -258,7 +240,7 @@ final class ShardMember {
         .filter(
             standby -> {
               long noticedIndex = commits == null ? -1 : commits.getNoticedIndex(standby);
-              return (copies != null && copies.hasSentLog(standby))
+              return copies.hasSentLog(standby)
                   || noticedIndex == storedLog.getLog().getIndex()
                   || (ownerRole == null
                       ? newGrant.reason() == Grant.Reason.HANDOFF
@@ -269,7 +251,7 @@ final class ShardMember {
 
   private void endRoles(Grant newGrant) {
     resignPreviousOwner();
-    if (ownerRole != null && !newGrant.owner().equals(localPost.getIncarnation())) {
+    if (ownerRole != null && !newGrant.owner().equals(membership.getLocalIncarnation())) {
       previousOwnerRole = ownerRole;
       previousOwnerEndMillis = clock.getMonotonicMillis() + ownerRole.getRoundTripMillis();
       ownerRole = null;
@@ -280,9 +262,7 @@ final class ShardMember {
     if (standbyRole != null) {
       standbyRole.resignRole();
     }
-    if (copies != null) {
-      copies.stopSending();
-    }
+
     previousStandbyRole = standbyRole;
     previousStandbyEndMillis = clock.getMonotonicMillis() + TimeBase.TAKEOVER_BOUND_MILLIS;
     standbyRole = null;
@@ -305,7 +285,7 @@ final class ShardMember {
       return logEpoch;
     }
     ShardLog log = proposedLog != null && lacksRecoveredLog() ? proposedLog : storedLog.getLog();
-    ClusterSettings settings = factory.getSettings();
+
     ExpiryTime expiryTime = membership.getExpiryTime();
     log.dropExpiredTracks(
         state -> settings.isExpired(state, expiryTime.getMillis(state)),
@@ -324,7 +304,7 @@ final class ShardMember {
 
   private void onEpochStored() {
     // A copy that was started early follows only the batches of the replaced log.
-    getCopies().setCandidates(List.of(), false);
+    copies.setCandidates(List.of(), false);
     Objects.requireNonNull(standbyRole).onEpochStored();
   }
 
@@ -340,8 +320,8 @@ final class ShardMember {
       earlyNotices.put(senderId, notice);
       return;
     }
-    if (ownerRole != null && notice.epoch() == getEpoch()) {
-      ownerRole.getStream().onNotice(senderId);
+    if (notice.epoch() == getEpoch()) {
+      sender.onNotice(senderId);
     }
     CommitTracker tracker = notice.epoch() == getEpoch() ? commits : previousCommits;
     if (tracker != null) {
@@ -363,7 +343,7 @@ final class ShardMember {
   }
 
   void onCopyAcknowledgement(int senderId, CopyAcknowledgement message) {
-    if (copies != null && message.epoch() == getEpoch()) {
+    if (message.epoch() == getEpoch()) {
       copies.onAcknowledgement(senderId, message);
       if (standbyRole != null) {
         standbyRole.onCopyAcknowledgement(senderId, message.position());
@@ -375,13 +355,10 @@ final class ShardMember {
     if (ownerRole != null) {
       // A new attempt takes the log as it is now.
       ownerRole.flushChanges();
-      ownerRole.getStream().onRejection(senderId, rejection);
-      if (ownerRole.getStream().hasFailed(senderId)) {
-        onStreamEnded(senderId);
-      }
     }
-    if (copies != null) {
-      copies.onRejection(senderId, rejection);
+    sender.onRejection(senderId, rejection);
+    if (sender.hasFailed(senderId)) {
+      onStreamEnded(senderId);
     }
   }
 
@@ -399,9 +376,7 @@ final class ShardMember {
     if (standbyRole != null) {
       standbyRole.onSessionReset(peerId);
     }
-    if (copies != null) {
-      copies.onSessionReset(peerId);
-    }
+    copies.onSessionReset(peerId);
   }
 
   void runDueTasks(long nowMillis) {
@@ -415,9 +390,8 @@ final class ShardMember {
     if (ownerRole != null) {
       ownerRole.runDueTasks(nowMillis);
     }
-    if (copies != null && !copies.isEmpty()) {
-      copies.runDueTasks();
-    }
+    sender.runDueTasks();
+    copies.runDueTasks(nowMillis);
     if (nowMillis >= previousOwnerEndMillis) {
       resignPreviousOwner();
     }
@@ -429,24 +403,12 @@ final class ShardMember {
 
   /** Samples the shard's progress, for placement and for transfers. */
   void recordProgress() {
-    estimator.sampleWatermark();
+    sender.getEstimator().sampleWatermark();
     if (ownerRole != null) {
       membership
           .getShardRates()
           .recordIndex(shard, storedLog.getLog().getIndex(), membership.getClusterTimeMillis());
     }
-  }
-
-  LogSummary createSummary(long firstIncarnationNumber) {
-    return new LogSummary(
-        shard,
-        getEpoch(),
-        localPost.getIncarnation().number(),
-        firstIncarnationNumber,
-        storedLog.getPosition(),
-        factory
-            .getCleanStops()
-            .includesMember(Objects.requireNonNull(grant), localPost.getPostId()));
   }
 
   /** Requests that have followed a proposal wait at its owner until the vote ends. */
@@ -464,7 +426,7 @@ final class ShardMember {
 
   /** Updates that are sequenced now would have to be copied too, and be saved no sooner. */
   private boolean awaitsCandidate() {
-    return ownerRole != null && getCopies().isUrgent();
+    return ownerRole != null && sender.areCopiesUrgent();
   }
 
   private boolean isSequencing() {

@@ -1,17 +1,19 @@
 package org.trackpicture.core.ownership;
 
+import java.util.function.IntFunction;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.Append;
+import org.trackpicture.core.ownership.ShardMessages.EpochMessage;
 import org.trackpicture.core.ownership.ShardMessages.GrantMessage;
 import org.trackpicture.core.ownership.ShardMessages.LogQuery;
 import org.trackpicture.core.ownership.ShardMessages.LogSummary;
 import org.trackpicture.core.ownership.ShardMessages.Notice;
+import org.trackpicture.core.ownership.ShardMessages.PrepareRequest;
 import org.trackpicture.core.ownership.ShardMessages.ProposalNotice;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaAnswer;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaQuery;
@@ -25,127 +27,73 @@ import org.trackpicture.core.ownership.TransferMessages.TransferStart;
 
 /** Passes each received message of a shard to this post's role in that shard. */
 final class ShardMessageRouter {
-  private interface ShardHandler<T> {
-    void handleMessage(int senderId, T message, ShardMember member, ShardRecovery recovery);
+  private interface ShardHandler<R, T> {
+    void handleMessage(R receiver, int senderId, T message);
   }
 
   private final Counters counters;
   private final Messenger messenger;
-  private final LocalPost localPost;
   private final Consensus consensus;
-  private final Ownership ownership;
+  private final IntFunction<ShardMember> members;
 
   ShardMessageRouter(
-      Counters counters,
-      Messenger messenger,
-      LocalPost localPost,
-      Consensus consensus,
-      Ownership ownership) {
+      Counters counters, Messenger messenger, Consensus consensus, Ownership ownership) {
     this.counters = counters;
     this.messenger = messenger;
-    this.localPost = localPost;
     this.consensus = consensus;
-    this.ownership = ownership;
-  }
-
-  void subscribeToGroupMessages() {
+    members = ownership::getMember;
+    IntFunction<GrantProposer> proposers = shard -> members.apply(shard).getProposer();
+    IntFunction<ShardReceiver> receivers = shard -> members.apply(shard).getReceiver();
+    IntFunction<ShardRecovery> recoveries = ownership::getRecovery;
+    messenger.registerHandler(MessageType.APPEND, Append::readFrom, this::onAppend);
     messenger.registerHandler(
-        MessageType.APPEND,
-        Append::readFrom,
-        (senderId, message) -> {
-          ShardMember member = ownership.getMember(message.shard());
-          member.onAppend(message);
-          answerStaleMessage(senderId, message, member);
-        });
-    messenger.registerHandler(
-        MessageType.NOTICE,
-        Notice::readFrom,
-        (senderId, message) -> ownership.getMember(message.shard()).onNotice(senderId, message));
-    messenger.registerHandler(
-        ProposalNotice.class,
-        (senderId, message) ->
-            ownership
-                .getMember(message.proposal().shard())
-                .getProposer()
-                .onProposalNotice(message));
-    messenger.registerHandler(
-        SealNotice.class,
-        requireEpoch((senderId, message, member, recovery) -> member.onStreamEnded(senderId)));
+        MessageType.NOTICE, Notice::readFrom, createRoute(members, ShardMember::onNotice));
+    addRoute(SealNotice.class, members, (member, senderId, seal) -> member.onStreamEnded(senderId));
+    addRoute(ProposalNotice.class, proposers, GrantProposer::onProposalNotice);
+    addRoute(PrepareRequest.class, proposers, GrantProposer::onPrepareRequest);
+    addRoute(TransferStart.class, members, ShardMember::onTransferStart);
+    addRoute(TransferChunk.class, receivers, ShardReceiver::onChunk);
+    addRoute(TransferBatch.class, receivers, ShardReceiver::onBatch);
+    addRoute(TransferRejection.class, members, ShardMember::onTransferRejection);
+    addRoute(CopyAcknowledgement.class, members, ShardMember::onCopyAcknowledgement);
+    addRoute(LogQuery.class, recoveries, ShardRecovery::onLogQuery);
+    addRoute(LogSummary.class, recoveries, ShardRecovery::onSummary);
+    addRoute(ReplicaQuery.class, recoveries, ShardRecovery::onReplicaQuery);
+    addRoute(ReplicaAnswer.class, recoveries, ShardRecovery::onReplicaAnswer);
     messenger.subscribeToSessionResets(ownership::onSessionReset);
   }
 
-  void subscribeToTransferMessages() {
-    messenger.registerHandler(
-        TransferStart.class,
-        requireEpoch(
-            (senderId, message, member, recovery) -> member.onTransferStart(senderId, message)));
-    messenger.registerHandler(
-        TransferChunk.class,
-        (senderId, message) ->
-            ownership.getMember(message.shard()).getReceiver().onChunk(senderId, message));
-    messenger.registerHandler(
-        TransferBatch.class,
-        (senderId, message) ->
-            ownership.getMember(message.shard()).getReceiver().onBatch(senderId, message));
-    messenger.registerHandler(
-        TransferRejection.class,
-        (senderId, message) ->
-            ownership.getMember(message.shard()).onTransferRejection(senderId, message));
-    messenger.registerHandler(
-        CopyAcknowledgement.class,
-        (senderId, message) ->
-            ownership.getMember(message.shard()).onCopyAcknowledgement(senderId, message));
+  private void onAppend(int senderId, Append append) {
+    members.apply(append.shard()).onAppend(append);
+    checkEpoch(senderId, append.shard(), append.epoch());
   }
 
-  void subscribeToRecoveryMessages(ReplicaResponder replicaResponder) {
-    messenger.registerHandler(
-        LogQuery.class,
-        requireEpoch(
-            (senderId, message, member, recovery) -> {
-              // Before the merge, the incarnation number can be below that of an earlier run.
-              if (localPost.hasMergedState()) {
-                messenger.sendToMember(
-                    senderId,
-                    member.createSummary(consensus.getDiskIdentity().firstIncarnationNumber()));
-              }
-            }));
-    messenger.registerHandler(
-        LogSummary.class,
-        requireEpoch(
-            (senderId, message, member, recovery) -> recovery.onSummary(senderId, message)));
-    messenger.registerHandler(
-        ReplicaQuery.class,
-        requireEpoch(
-            (senderId, message, member, recovery) ->
-                replicaResponder.answerQuery(
-                    member, message, answer -> messenger.sendToMember(senderId, answer))));
-    messenger.registerHandler(
-        MessageType.REPLICA_ANSWER,
-        ReplicaAnswer::readFrom,
-        requireEpoch(
-            (senderId, message, member, recovery) -> recovery.onReplicaAnswer(senderId, message)));
+  private <R, T extends Record & ShardMessage> void addRoute(
+      Class<T> messageClass, IntFunction<R> receivers, ShardHandler<R, T> handler) {
+    messenger.registerHandler(messageClass, createRoute(receivers, handler));
   }
 
-  /** Returns a handler that passes on only messages of the newest epoch. */
-  private <T extends ShardMessage> Messenger.Handler<T> requireEpoch(ShardHandler<T> handler) {
+  /** The returned handler passes on an {@link EpochMessage} only if it is of the newest epoch. */
+  private <R, T extends ShardMessage> Messenger.Handler<T> createRoute(
+      IntFunction<R> receivers, ShardHandler<R, T> handler) {
     return (senderId, message) -> {
       if (message instanceof GrantMessage withGrant) {
         consensus.learnGrant(withGrant.grant());
       }
-      ShardMember member = ownership.getMember(message.shard());
-      if (member.getGrant() != null && message.epoch() == member.getEpoch()) {
-        handler.handleMessage(senderId, message, member, ownership.getRecovery(message.shard()));
-      } else {
-        answerStaleMessage(senderId, message, member);
+      if (!(message instanceof EpochMessage ofEpoch)
+          || checkEpoch(senderId, message.shard(), ofEpoch.epoch())) {
+        handler.handleMessage(receivers.apply(message.shard()), senderId, message);
       }
     };
   }
 
-  private void answerStaleMessage(int senderId, ShardMessage message, ShardMember member) {
-    Grant grant = member.getGrant();
-    if (grant != null && message.epoch() < grant.epoch()) {
+  /** Returns whether {@code epoch} is the newest. The sender of an older one gets the grant. */
+  private boolean checkEpoch(int senderId, int shard, int epoch) {
+    Grant grant = members.apply(shard).getGrant();
+    if (grant != null && epoch < grant.epoch()) {
       counters.incrementCounter("stale_epoch_rejections");
       messenger.sendToMember(senderId, Decree.fromGrant(grant));
     }
+    return grant != null && epoch == grant.epoch();
   }
 }

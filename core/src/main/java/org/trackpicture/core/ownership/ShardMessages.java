@@ -18,15 +18,17 @@ import org.trackpicture.core.wire.Signed;
 final class ShardMessages {
   private ShardMessages() {}
 
-  /** A message that is valid only in {@link #epoch}. */
   interface ShardMessage extends Message {
     int shard();
+  }
 
+  /** A message that is valid only in {@link #epoch}. */
+  interface EpochMessage extends ShardMessage {
     int epoch();
   }
 
   /** A message that carries its grant, because it can overtake the decision. */
-  interface GrantMessage extends ShardMessage {
+  interface GrantMessage extends EpochMessage {
     Grant grant();
 
     @Override
@@ -54,7 +56,16 @@ final class ShardMessages {
    * @param isDelegated whether the receiver is asked to run the vote
    */
   @SentAs(MessageType.PROPOSAL_NOTICE)
-  record ProposalNotice(Grant proposal, boolean isDelegated) implements Message {}
+  record ProposalNotice(Grant proposal, boolean isDelegated) implements ShardMessage {
+    @Override
+    public int shard() {
+      return proposal.shard();
+    }
+  }
+
+  /** Asks a candidate to run the prepare phase of the epoch after {@code grant}. */
+  @SentAs(MessageType.PREPARE_REQUEST)
+  record PrepareRequest(Grant grant) implements GrantMessage {}
 
   /**
    * The owner's next batch: the entries that every follower gets, and what only the members need.
@@ -77,8 +88,7 @@ final class ShardMessages {
       return entries.get(entries.size() - 1);
     }
 
-    @Override
-    public int epoch() {
+    int epoch() {
       return getLastEntry().end().epoch();
     }
 
@@ -117,7 +127,7 @@ final class ShardMessages {
 
   /** A standby has synced the log of {@code epoch} up to {@code index}, at that cluster time. */
   @SentAs(MessageType.NOTICE)
-  record Notice(int shard, int epoch, long index, long syncedAtMillis) implements Message {
+  record Notice(int shard, int epoch, long index, long syncedAtMillis) implements ShardMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       writer
@@ -150,7 +160,7 @@ final class ShardMessages {
       long firstIncarnationNumber,
       LogPosition position,
       boolean hasStoppedCleanly)
-      implements ShardMessage {}
+      implements EpochMessage {}
 
   /** Requests the receiver's state of a shard, if its index is above {@code knownIndex}. */
   @SentAs(MessageType.REPLICA_QUERY)
@@ -162,19 +172,7 @@ final class ShardMessages {
    * @param snapshot empty if there is nothing newer
    */
   @SentAs(MessageType.REPLICA_ANSWER)
-  record ReplicaAnswer(int shard, int epoch, byte[] snapshot) implements ShardMessage {
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeUnsigned(shard).writeUnsigned(epoch).writeBytes(snapshot);
-    }
-
-    static ReplicaAnswer readFrom(ByteReader reader) {
-      int shard = reader.readUnsignedInt();
-      int epoch = reader.readUnsignedInt();
-      byte[] snapshot = reader.readBytes();
-      return new ReplicaAnswer(shard, epoch, snapshot);
-    }
-  }
+  record ReplicaAnswer(int shard, int epoch, byte[] snapshot) implements EpochMessage {}
 
   /** A standby's request for a {@link RoleAnswer}, with its own monotonic time. */
   @SentAs(MessageType.ROLE_QUERY)

@@ -13,7 +13,6 @@ import org.trackpicture.core.codec.TrackDecoder;
 import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
-import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.TransferMessages.Base;
@@ -78,41 +77,36 @@ final class ShardReceiver {
   private final Counters counters;
   private final ClusterSettings settings;
   private final Messenger messenger;
-  private final RecordLog recordLog;
   private final Membership membership;
   private final Dissemination dissemination;
   private final StoredLog storedLog;
-  private final int shard;
-  private final Runnable onEpochStored;
   private final Map<Integer, Transfer> transfersBySender = new TreeMap<>();
+  private final Runnable onEpochStored;
+  private final int shard;
+
   private int epoch;
 
-  /**
-   * {@code onEpochStored} runs once the stored log is the one that the newest epoch starts from.
-   */
+  /** {@code onEpochStored} runs once the stored log is the one that the epoch starts from. */
   ShardReceiver(
       Clock clock,
       Background background,
       Counters counters,
       ClusterSettings settings,
       Messenger messenger,
-      RecordLog recordLog,
       Membership membership,
       Dissemination dissemination,
       StoredLog storedLog,
-      int shard,
       Runnable onEpochStored) {
     this.clock = clock;
     this.background = background;
     this.counters = counters;
     this.settings = settings;
     this.messenger = messenger;
-    this.recordLog = recordLog;
     this.membership = membership;
     this.dissemination = dissemination;
     this.storedLog = storedLog;
-    this.shard = shard;
     this.onEpochStored = onEpochStored;
+    shard = storedLog.getShard();
   }
 
   /** The last batches of a complete copy can follow the grant that names this post. */
@@ -245,7 +239,7 @@ final class ShardReceiver {
     CopyAcknowledgement acknowledgement =
         new CopyAcknowledgement(
             shard, epoch, membership.getLocalIncarnation().number(), storedLog.getPosition());
-    recordLog.runAfterSync(() -> messenger.sendToMember(receiverId, acknowledgement));
+    storedLog.runAfterSync(() -> messenger.sendToMember(receiverId, acknowledgement));
   }
 
   private void rejectTransfer(Transfer transfer) {

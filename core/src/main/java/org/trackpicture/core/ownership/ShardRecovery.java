@@ -17,6 +17,7 @@ import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.LogQuery;
 import org.trackpicture.core.ownership.ShardMessages.LogSummary;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaAnswer;
+import org.trackpicture.core.ownership.ShardMessages.ReplicaQuery;
 import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.track.Generations;
 
@@ -156,6 +157,25 @@ final class ShardRecovery {
     return placement.selectFirstOwner(grant.shard()) == membership.getLocalPostId();
   }
 
+  void onLogQuery(int senderId, LogQuery query) {
+    // Before the merge, the incarnation number can be below that of an earlier run.
+    if (consensus.hasMergedState()) {
+      messenger.sendToMember(
+          senderId,
+          new LogSummary(
+              grant.shard(),
+              grant.epoch(),
+              membership.getLocalIncarnation().number(),
+              consensus.getDiskIdentity().firstIncarnationNumber(),
+              member.getStoredLog().getPosition(),
+              factory.getCleanStops().includesMember(grant, membership.getLocalPostId())));
+    }
+  }
+
+  void onReplicaQuery(int senderId, ReplicaQuery query) {
+    factory.createReplicaMerge(grant).answerQuery(senderId, query, member.getStoredLog().getLog());
+  }
+
   void onSummary(int senderId, LogSummary summary) {
     summariesByPost.merge(
         senderId,
@@ -178,9 +198,7 @@ final class ShardRecovery {
       startForcedMerge(/* isUnanimous= */ false);
     } else {
       holderEpoch = position.epoch();
-      mergeDueMillis = 0;
-      merge = factory.createReplicaMerge(member, grant, Grant.Reason.DISK_RECOVERY, false);
-      merge.startMerge(holderId == localId ? Placement.NO_POST : holderId, position.index());
+      startMerge(holderId == localId ? Placement.NO_POST : holderId, position.index(), false);
     }
   }
 
@@ -208,13 +226,18 @@ final class ShardRecovery {
 
   private void startForcedMerge(boolean isUnanimous) {
     holderEpoch = -1;
+    startMerge(Placement.NO_POST, -1, isUnanimous);
+  }
+
+  private void startMerge(int holderId, long baseIndex, boolean isUnanimous) {
     mergeDueMillis = 0;
-    merge = factory.createReplicaMerge(member, grant, Grant.Reason.FORCED_RECOVERY, isUnanimous);
-    merge.startMerge(Placement.NO_POST, -1);
+    merge = factory.createReplicaMerge(grant);
+    merge.startMerge(member.getStoredLog().getLog(), holderId, baseIndex, isUnanimous);
   }
 
   void onReplicaAnswer(int senderId, ReplicaAnswer answer) {
-    if (merge != null) {
+    // A proposed log must not change any more.
+    if (merge != null && !member.hasProposed()) {
       merge.onAnswer(senderId, answer);
     }
   }

@@ -2,8 +2,10 @@ package org.trackpicture.core.ownership;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
@@ -11,6 +13,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.codec.SnapshotParts;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.host.Background;
+import org.trackpicture.core.host.Network;
 import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.TransferMessages.Base;
@@ -23,9 +26,10 @@ import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.track.TrackState;
 
 /**
- * Brings one post's stored log to this post's. It sends the states that differ from the receiver's
- * replica, and a digest of the result. Each rejection moves the transfer to the next {@link Base}:
- * from an estimate of that replica to its reported position, and then to the whole shard.
+ * Brings other posts' stored logs of one shard to this post's. It sends the states that differ from
+ * the receiver's replica, and a digest of the result. Each rejection moves the transfer to the next
+ * {@link Base}: from an estimate of that replica to its reported position, and then to the whole
+ * shard.
  */
 final class ShardSender {
   /** A shard of this many tracks takes about two datagrams, which is faster than any question. */
@@ -78,24 +82,43 @@ final class ShardSender {
     }
   }
 
+  private final class Transfer {
+    private final int receiverId;
+
+    /** The log from which an epoch starts, or null if the receiver is a candidate. */
+    private final @Nullable Source epochStart;
+
+    private final TaskQueue tasks = new TaskQueue(background);
+    private long id;
+    private Base base = Base.STORED_LOG;
+    private @Nullable Chunks unsentChunks;
+    private @Nullable TrackEncoder batchEncoder;
+    private boolean hasFailed;
+
+    private Transfer(int receiverId, @Nullable Source epochStart) {
+      this.receiverId = receiverId;
+      this.epochStart = epochStart;
+    }
+
+    private Source getSource() {
+      return epochStart != null
+          ? epochStart
+          : new Source(storedLog.getPosition(), storedLog.getLog().createSnapshot(), List.of());
+    }
+  }
+
+  private final Background background;
   private final ClusterSettings settings;
   private final Messenger messenger;
   private final ClusterView view;
   private final TransferPacer pacer;
   private final ReplicaEstimator estimator;
-  private final TaskQueue tasks;
-  private final Grant grant;
-  private final int receiverId;
-  private final boolean startsEpoch;
-  private final Supplier<Source> sourceSupplier;
-  private long transferId;
-  private Base base = Base.STORED_LOG;
-  private @Nullable Chunks unsentChunks;
-  private @Nullable TrackEncoder batchEncoder;
-  private boolean isUrgent = true;
-  private boolean hasFailed;
+  private final StoredLog storedLog;
+  private final Map<Integer, Transfer> transfersByReceiver = new TreeMap<>();
+  private @Nullable Grant grant;
+  private long attemptCount;
+  private boolean areCopiesUrgent;
 
-  /** Each attempt takes its log from {@code sourceSupplier}. */
   ShardSender(
       Background background,
       ClusterSettings settings,
@@ -103,136 +126,184 @@ final class ShardSender {
       ClusterView view,
       TransferPacer pacer,
       ReplicaEstimator estimator,
-      Grant grant,
-      int receiverId,
-      boolean startsEpoch,
-      Supplier<Source> sourceSupplier) {
+      StoredLog storedLog) {
+    this.background = background;
     this.settings = settings;
     this.messenger = messenger;
     this.view = view;
     this.pacer = pacer;
     this.estimator = estimator;
-    this.grant = grant;
-    this.receiverId = receiverId;
-    this.startsEpoch = startsEpoch;
-    this.sourceSupplier = sourceSupplier;
-    tasks = new TaskQueue(background);
+    this.storedLog = storedLog;
   }
 
-  /** A transfer for which saving does not wait leaves part of the link to the picture. */
-  void setUrgent(boolean isUrgent) {
-    this.isUrgent = isUrgent;
+  ReplicaEstimator getEstimator() {
+    return estimator;
+  }
+
+  /** Ends all transfers. */
+  void onGrant(Grant newGrant) {
+    grant = newGrant;
+    areCopiesUrgent = false;
+    List.copyOf(transfersByReceiver.keySet()).forEach(this::stopTransfer);
+  }
+
+  /** A copy for which saving does not wait leaves part of the link to the picture. */
+  void setCopiesUrgent(boolean areCopiesUrgent) {
+    this.areCopiesUrgent = areCopiesUrgent;
+  }
+
+  /** Returns whether the shard saves nothing until a candidate is a member. */
+  boolean areCopiesUrgent() {
+    return areCopiesUrgent;
   }
 
   /**
-   * Makes the first attempt.
+   * Sends {@code epochStart} to a standby, or else the stored log to a candidate.
    *
    * @param isAtEnd whether the receiver probably has exactly this log
-   * @param hasCurrentReplica whether its replica follows the log, so that it can be estimated
+   * @param wasStandby whether its replica is current, even if it is no follower
    */
-  void startTransfer(boolean isAtEnd, boolean hasCurrentReplica) {
-    Source source = sourceSupplier.get();
-    long baseIndex = hasCurrentReplica ? estimator.estimateFollowerIndex() : 0;
-    if (source.position().epoch() == 0) {
-      startAttempt(source, Base.EMPTY_SHARD, 0, true);
-    } else if (isAtEnd) {
-      startAttempt(source, Base.STORED_LOG, 0, false);
-    } else if (source.snapshot().states().size() <= MAX_SMALL_TRACK_COUNT && baseIndex == 0) {
-      startAttempt(source, Base.EMPTY_SHARD, 0, true);
+  void startTransfer(
+      int receiverId, @Nullable Source epochStart, boolean isAtEnd, boolean wasStandby) {
+    // A standby that has restarted can be a candidate already.
+    if (epochStart != null && transfersByReceiver.containsKey(receiverId)) {
+      return;
+    }
+    stopTransfer(receiverId);
+    Transfer transfer = new Transfer(receiverId, epochStart);
+    transfersByReceiver.put(receiverId, transfer);
+    Source source = transfer.getSource();
+    long baseIndex = isAtEnd ? 0 : estimator.estimateIndex(receiverId, wasStandby);
+    boolean isSmall = source.snapshot().states().size() <= MAX_SMALL_TRACK_COUNT;
+    if (source.position().epoch() == 0 || (isSmall && !isAtEnd && baseIndex == 0)) {
+      startAttempt(transfer, source, Base.EMPTY_SHARD, 0, true);
     } else {
       startAttempt(
-          source, baseIndex > 0 ? Base.PRESENT_REPLICA : Base.STORED_LOG, baseIndex, false);
+          transfer,
+          source,
+          baseIndex > 0 ? Base.PRESENT_REPLICA : Base.STORED_LOG,
+          baseIndex,
+          false);
     }
   }
 
-  void onRejection(TransferRejection rejection) {
-    if (rejection.transferId() != transferId) {
+  void onRejection(int senderId, TransferRejection rejection) {
+    Transfer transfer = transfersByReceiver.get(senderId);
+    if (transfer == null || rejection.transferId() != transfer.id) {
       return;
     }
-    if (base == Base.EMPTY_SHARD) {
-      hasFailed = true;
-    } else if (base == Base.REPORTED_REPLICA) {
-      startAttempt(sourceSupplier.get(), Base.EMPTY_SHARD, 0, true);
+    if (transfer.base == Base.EMPTY_SHARD) {
+      transfer.hasFailed = true;
+    } else if (transfer.base == Base.REPORTED_REPLICA) {
+      startAttempt(transfer, transfer.getSource(), Base.EMPTY_SHARD, 0, true);
     } else {
+      long baseIndex =
+          Math.max(rejection.watermark(), estimator.findSavedIndex(rejection.asOfClusterMillis()));
       startAttempt(
-          sourceSupplier.get(),
+          transfer,
+          transfer.getSource(),
           Base.REPORTED_REPLICA,
-          Math.max(rejection.watermark(), estimator.findSavedIndex(rejection.asOfClusterMillis())),
+          baseIndex,
           rejection.lacksTombstones());
     }
   }
 
-  /** Returns whether the receiver has rejected the whole shard. */
-  boolean hasFailed() {
-    return hasFailed;
+  /** Returns whether {@code receiverId} has rejected the whole shard. */
+  boolean hasFailed(int receiverId) {
+    return transfersByReceiver.containsKey(receiverId) && getTransfer(receiverId).hasFailed;
   }
 
-  boolean hasUnsentChunks() {
-    return unsentChunks != null || !tasks.isIdle();
+  /** Returns whether a part of the transfer to {@code receiverId} has yet to leave this post. */
+  boolean hasUnsentBytes(int receiverId) {
+    return getTransfer(receiverId).unsentChunks != null
+        || !getTransfer(receiverId).tasks.isIdle()
+        || pacer.getQueuedBytes(receiverId) > Network.MAX_DATAGRAM_BYTES;
   }
 
-  private void startAttempt(Source source, Base newBase, long baseIndex, boolean hasAllTombstones) {
-    base = newBase;
-    transferId = pacer.takeTransferId();
-    unsentChunks = null;
-    batchEncoder = null;
+  private void startAttempt(
+      Transfer transfer, Source source, Base base, long baseIndex, boolean hasAllTombstones) {
+    transfer.base = base;
+    transfer.id = ++attemptCount;
+    transfer.unsentChunks = null;
+    transfer.batchEncoder = null;
     TransferStart start =
         new TransferStart(
-            grant,
-            transferId,
-            startsEpoch,
+            Objects.requireNonNull(grant),
+            transfer.id,
+            transfer.epochStart != null,
             source.position(),
             base,
             view.getClusterTimeMillis() + ClusterSettings.MAX_FUTURE_MILLIS,
             hasAllTombstones,
             source.tail());
     // It leaves at once, so that the receiver takes its replica before that has later states.
-    messenger.sendToMember(receiverId, start);
+    messenger.sendToMember(transfer.receiverId, start);
     if (base != Base.STORED_LOG) {
       List<TrackState> held = estimator.getStatesUpTo(baseIndex);
-      tasks.addTask(() -> new Chunks(start, source.snapshot(), held, settings), this::resumeChunks);
+      transfer.tasks.addTask(
+          () -> new Chunks(start, source.snapshot(), held, settings),
+          chunks -> resumeChunks(transfer, chunks));
     }
   }
 
-  private void resumeChunks(Chunks chunks) {
-    if (chunks.start.transferId() == transferId) {
-      unsentChunks = chunks;
-      runDueTasks();
+  private void resumeChunks(Transfer transfer, Chunks chunks) {
+    if (chunks.start.transferId() == transfer.id) {
+      transfer.unsentChunks = chunks;
+      sendNextChunk(transfer);
     }
   }
 
   void runDueTasks() {
-    Chunks chunks = unsentChunks;
-    if (chunks == null || !pacer.canSendChunk(receiverId, isUrgent)) {
+    transfersByReceiver.values().forEach(this::sendNextChunk);
+  }
+
+  private void sendNextChunk(Transfer transfer) {
+    Chunks chunks = transfer.unsentChunks;
+    boolean isUrgent = transfer.epochStart != null || areCopiesUrgent;
+    if (chunks == null || !pacer.canSendChunk(transfer.receiverId, isUrgent)) {
       return;
     }
-    unsentChunks = null;
+    transfer.unsentChunks = null;
     // The owner logs the tables again in each epoch, so saving need not wait for them.
-    boolean omitsTables = isUrgent;
-    tasks.addTask(
-        () -> chunks.encodeChunk(omitsTables),
+    transfer.tasks.addTask(
+        () -> chunks.encodeChunk(/* omitsTables= */ isUrgent),
         chunk -> {
-          messenger.sendToMember(receiverId, chunk);
-          pacer.recordChunk(grant, receiverId, chunk.batch().length);
+          messenger.sendToMember(transfer.receiverId, chunk);
+          pacer.recordChunk(chunks.start.grant(), transfer.receiverId, chunk.batch().length);
           if (!chunk.isLast()) {
-            resumeChunks(chunks);
+            resumeChunks(transfer, chunks);
           }
         });
   }
 
   /** Sends a candidate the batch after {@code previous}, which can overtake the chunks. */
-  void sendBatch(LogPosition previous, LogBatch batch, List<Integer> tags, int gateId) {
-    if (batchEncoder == null) {
-      batchEncoder = new TrackEncoder(settings.precision());
+  void sendBatch(
+      int receiverId, LogPosition previous, LogBatch batch, List<Integer> tags, int gateId) {
+    Transfer transfer = getTransfer(receiverId);
+    if (transfer.batchEncoder == null) {
+      transfer.batchEncoder = new TrackEncoder(settings.precision());
     }
+    byte[] bytes = batch.compressBatch(transfer.batchEncoder);
     messenger.sendToMember(
         receiverId,
-        new TransferBatch(
-            grant.shard(), transferId, previous, batch.compressBatch(batchEncoder), tags, gateId));
+        new TransferBatch(storedLog.getShard(), transfer.id, previous, bytes, tags, gateId));
   }
 
-  void stopSending() {
-    unsentChunks = null;
-    tasks.cancelSteps();
+  /** Frees the start of the epoch, which {@code standbyId} has stored. */
+  void onNotice(int standbyId) {
+    if (transfersByReceiver.containsKey(standbyId) && getTransfer(standbyId).epochStart != null) {
+      stopTransfer(standbyId);
+    }
+  }
+
+  void stopTransfer(int receiverId) {
+    Transfer transfer = transfersByReceiver.remove(receiverId);
+    if (transfer != null) {
+      transfer.tasks.cancelSteps();
+    }
+  }
+
+  private Transfer getTransfer(int receiverId) {
+    return Objects.requireNonNull(transfersByReceiver.get(receiverId));
   }
 }

@@ -7,13 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Counters;
-import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.Append;
@@ -36,12 +35,11 @@ final class StandbyRole {
   /** A synced index, of which the standby gives notice once {@code gateIds} have synced it too. */
   private record SyncedIndex(long index, List<Integer> gateIds) {}
 
-  private final LongSupplier clusterClock;
+  private final Membership membership;
   private final Background background;
   private final Counters counters;
   private final ClusterSettings settings;
   private final Messenger messenger;
-  private final RecordLog recordLog;
   private final Dissemination dissemination;
   private final StoredLog storedLog;
   private final CommitTracker commits;
@@ -69,37 +67,29 @@ final class StandbyRole {
   private boolean hasEnded;
 
   StandbyRole(
-      LongSupplier clusterClock,
+      Membership membership,
       Background background,
       Counters counters,
       ClusterSettings settings,
       Messenger messenger,
-      RecordLog recordLog,
       Dissemination dissemination,
       StoredLog storedLog,
       CommitTracker commits,
-      Grant grant,
-      int standbyIndex) {
-    this.clusterClock = clusterClock;
+      Grant grant) {
+    this.membership = membership;
     this.background = background;
     this.counters = counters;
     this.settings = settings;
     this.messenger = messenger;
-    this.recordLog = recordLog;
     this.dissemination = dissemination;
     this.storedLog = storedLog;
     this.commits = commits;
     this.grant = grant;
-    this.standbyIndex = standbyIndex;
+    standbyIndex = grant.standbys().indexOf(membership.getLocalIncarnation());
   }
 
   int getEpoch() {
     return grant.epoch();
-  }
-
-  /** Returns whether this post has given notice of the start of the epoch. */
-  boolean isInstalled() {
-    return lastNotice != null;
   }
 
   boolean isSealed() {
@@ -180,7 +170,7 @@ final class StandbyRole {
     storedLog.storeBatch(batch, storedLog.getLog().applyBatch(batch), append.tags());
     readPosition = storedLog.getPosition();
     // The owner's commit bypasses a cut path between the standbys.
-    commits.addCommit(append.commitIndex(), clusterClock.getAsLong());
+    commits.addCommit(append.commitIndex(), membership.getClusterTimeMillis());
     giveNoticeAfterSync(batch.index(), standbyIndex == 0 ? append.gateIds() : List.of());
   }
 
@@ -198,7 +188,7 @@ final class StandbyRole {
   }
 
   private void giveNoticeAfterSync(long index, List<Integer> gateIds) {
-    recordLog.runAfterSync(
+    storedLog.runAfterSync(
         () -> {
           unnoticedIndexes.add(new SyncedIndex(index, gateIds));
           sendDueNotice();
@@ -228,9 +218,10 @@ final class StandbyRole {
     if (index < 0 || hasEnded) {
       return;
     }
-    Notice notice = new Notice(grant.shard(), grant.epoch(), index, clusterClock.getAsLong());
+    Notice notice =
+        new Notice(grant.shard(), grant.epoch(), index, membership.getClusterTimeMillis());
     lastNotice = notice;
-    int localId = grant.standbys().get(standbyIndex).postId();
+    int localId = membership.getLocalPostId();
     grant.getMemberIds().stream()
         .filter(postId -> postId != localId)
         .forEach(postId -> messenger.sendToMember(postId, notice));

@@ -36,6 +36,15 @@ final class StoredLog {
     this.recordLog = recordLog;
   }
 
+  int getShard() {
+    return shard;
+  }
+
+  /** Runs {@code action} once the log is durable up to its present position. */
+  void runAfterSync(Runnable action) {
+    recordLog.runAfterSync(action);
+  }
+
   ShardLog getLog() {
     return log;
   }

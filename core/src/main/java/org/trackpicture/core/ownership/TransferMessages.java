@@ -5,10 +5,10 @@ import java.util.Collection;
 import java.util.List;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.SentAs;
 import org.trackpicture.core.ownership.ShardMessages.GrantMessage;
+import org.trackpicture.core.ownership.ShardMessages.ShardMessage;
 import org.trackpicture.core.replication.log.LogEntry;
 import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.track.TrackState;
@@ -63,10 +63,9 @@ final class TransferMessages {
    *
    * @param digest in the last chunk, that of every track and tombstone of the whole shard
    */
-  @SuppressWarnings("ArrayRecordComponent")
   @SentAs(MessageType.TRANSFER_CHUNK)
   record TransferChunk(int shard, long transferId, byte[] batch, boolean isLast, long digest)
-      implements Message {
+      implements ShardMessage {
     static long computeDigest(Collection<TrackState> states) {
       long digest = 0;
       for (TrackState state : states) {
@@ -84,7 +83,6 @@ final class TransferMessages {
    * @param gateId the first standby if it waits for the acknowledgement too, or {@link
    *     Placement#NO_POST}
    */
-  @SuppressWarnings("ArrayRecordComponent")
   @SentAs(MessageType.TRANSFER_BATCH)
   record TransferBatch(
       int shard,
@@ -93,7 +91,7 @@ final class TransferMessages {
       byte[] batch,
       List<Integer> tags,
       @Signed int gateId)
-      implements Message {}
+      implements ShardMessage {}
 
   /**
    * The base did not lead to the sender's log. The other components describe the receiver's
@@ -106,7 +104,7 @@ final class TransferMessages {
       long watermark,
       @Signed long asOfClusterMillis,
       boolean lacksTombstones)
-      implements Message {}
+      implements ShardMessage {}
 
   /**
    * A candidate has synced a log that ends at {@code position}. From the owner to the first standby
@@ -114,5 +112,5 @@ final class TransferMessages {
    */
   @SentAs(MessageType.COPY_ACKNOWLEDGEMENT)
   record CopyAcknowledgement(int shard, int epoch, long incarnationNumber, LogPosition position)
-      implements Message {}
+      implements ShardMessage {}
 }

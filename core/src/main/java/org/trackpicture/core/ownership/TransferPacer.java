@@ -1,7 +1,5 @@
 package org.trackpicture.core.ownership;
 
-import java.util.HashMap;
-import java.util.Map;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.host.Clock;
@@ -23,8 +21,9 @@ final class TransferPacer {
   private final Clock clock;
   private final Links links;
   private final Membership membership;
-  private final Map<Integer, Long> nextChunkMillisByPeer = new HashMap<>();
-  private long transferCount;
+
+  /** One time for all receivers, whose copies would otherwise add up on the uplink. */
+  private long nextChunkMillis = Long.MIN_VALUE;
 
   TransferPacer(Clock clock, Links links, Membership membership) {
     this.clock = clock;
@@ -32,18 +31,12 @@ final class TransferPacer {
     this.membership = membership;
   }
 
-  /** Returns a number that no other transfer of this process has. */
-  long takeTransferId() {
-    return ++transferCount;
-  }
-
   boolean canSendChunk(int receiverId, boolean isUrgent) {
     long queuedBytes = getQueuedBytes(receiverId);
     return isUrgent
         ? queuedBytes < MAX_URGENT_QUEUE_BYTES
         : queuedBytes <= Network.MAX_DATAGRAM_BYTES
-            && clock.getMonotonicMillis()
-                >= nextChunkMillisByPeer.getOrDefault(receiverId, Long.MIN_VALUE);
+            && clock.getMonotonicMillis() >= nextChunkMillis;
   }
 
   long getQueuedBytes(int receiverId) {
@@ -57,11 +50,8 @@ final class TransferPacer {
         grant.getMemberIds().stream().anyMatch(membership::isDraining)
             ? DRAIN_LINK_FRACTION
             : LINK_FRACTION;
-    long nowMillis = clock.getMonotonicMillis();
-    nextChunkMillisByPeer.put(
-        receiverId,
-        Math.max(nowMillis, nextChunkMillisByPeer.getOrDefault(receiverId, nowMillis))
-            + (long)
-                (1000.0 * byteCount / (fraction * membership.getPathBytesPerSecond(receiverId))));
+    double durationMillis =
+        1000.0 * byteCount / (fraction * membership.getPathBytesPerSecond(receiverId));
+    nextChunkMillis = Math.max(clock.getMonotonicMillis(), nextChunkMillis) + (long) durationMillis;
   }
 }

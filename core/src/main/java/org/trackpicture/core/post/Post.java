@@ -20,7 +20,6 @@ import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.ProcessHistory;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.Consensus;
-import org.trackpicture.core.consensus.ConsensusFactory;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.federation.Federation;
 import org.trackpicture.core.federation.LocalCluster;
@@ -126,17 +125,19 @@ public final class Post {
     grants = new GrantTable(settings.getShardCount());
     membership = new Membership(clock, settings, links, messenger, localPost, grants);
     consensus =
-        new ConsensusFactory(
-                clock,
-                random,
-                counters,
-                settings,
-                links,
-                messenger,
-                recordLog,
-                localPost,
-                membership)
-            .createConsensus(grants, this::onDecision, this::onAcceptance);
+        new Consensus(
+            clock,
+            random,
+            counters,
+            settings,
+            links,
+            messenger,
+            recordLog,
+            localPost,
+            membership,
+            grants,
+            this::onDecision,
+            this::onAcceptance);
     consensus.setRosterConflictListener(host.listener()::onConflictingRoster);
     ingress = new Ingress(clock, random, settings, links, messenger, localPost, membership);
     MergeIndex mergeIndex = new MergeIndex(clock, host.listener(), this::findTrack);
@@ -156,7 +157,6 @@ public final class Post {
             mergeIndex,
             this::resubmitRequest,
             getPictureRecords(storedRecords));
-    dissemination.setFailoverListener(consensus::prepareStandbyReplacement);
     pictureInbox = new PictureInbox(clock, counters, dissemination::onMessage);
     ownership =
         new OwnershipFactory(
@@ -494,6 +494,7 @@ public final class Post {
 
   private void applyGrant(Grant grant) {
     host.listener().onGrant(grant);
+    recordLog.recordGeneration(grant.generation());
     ownership.onGrant(grant);
     ingress.onGrant();
   }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -307,11 +306,6 @@ public final class Dissemination {
     if (isCaughtUp()) {
       streams.setWatchedFilters(filters);
     }
-  }
-
-  /** Calls {@code listener} with each radio whose stream this post takes from a failed relay. */
-  public void setFailoverListener(IntConsumer listener) {
-    streams.setFailoverListener(listener);
   }
 
   /** {@code listener} gets each new state of the replica. */

@@ -3,9 +3,11 @@ package org.trackpicture.core.cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.trackpicture.core.consensus.ConsensusFactory;
+import org.trackpicture.core.consensus.Consensus;
+import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.DiscardingStorage;
@@ -82,8 +84,20 @@ public final class ScriptedPost {
     return messages;
   }
 
-  public ConsensusFactory createConsensusFactory() {
-    return new ConsensusFactory(
-        clock, random, counters, settings, links, messenger, recordLog, localPost, membership);
+  public Consensus createConsensus(
+      Consumer<Decree> decisionListener, Consumer<Decree> acceptanceListener) {
+    return new Consensus(
+        clock,
+        random,
+        counters,
+        settings,
+        links,
+        messenger,
+        recordLog,
+        localPost,
+        membership,
+        grants,
+        decisionListener,
+        acceptanceListener);
   }
 }

@@ -23,11 +23,25 @@ class ProposerTest {
   private static final long MAX_BACKOFF_MILLIS = 2_000;
 
   private final ScriptedPost post = new ScriptedPost(0);
-  private final ConsensusFactory factory = post.createConsensusFactory();
   private final List<Integer> decidedOwnerIds = new ArrayList<>();
   private final Learner learner =
-      factory.createLearner(decision -> decidedOwnerIds.add(decision.toGrant().owner().postId()));
-  private final Proposer proposer = factory.createProposer(learner, factory.createDecisionRouter());
+      new Learner(
+          post.clock,
+          post.settings,
+          post.messenger,
+          post.recordLog,
+          post.membership,
+          decision -> decidedOwnerIds.add(decision.toGrant().owner().postId()));
+  private final Proposer proposer =
+      new Proposer(
+          post.clock,
+          post.random,
+          post.links,
+          post.messenger,
+          post.localPost,
+          post.membership,
+          learner,
+          new DecisionRouter(post.messenger, post.localPost, post.membership));
 
   private List<VoteState> takeRequests() {
     proposer.runDueTasks();
@@ -125,7 +139,7 @@ class ProposerTest {
 
   @Test
   void preparedInstanceNeedsOneMoreRound() {
-    proposer.prepareInstance(Decrees.REGISTER, 1);
+    proposer.prepareInstance(Decrees.REGISTER, 1, null);
     castVotes(takeRequest(), 1, 2, 3);
     assertThat(proposer.isPrepared(Decrees.REGISTER)).isTrue();
 
@@ -133,18 +147,6 @@ class ProposerTest {
     castVotes(takeRequest(), 1, 2, 3);
 
     assertThat(decidedOwnerIds).containsExactly(0);
-  }
-
-  @Test
-  void repeatedRequestOfALostProposerDecidesItsValueInOneRound() {
-    proposer.repeatRequest(createAcceptance(1, 2));
-    proposer.proposeDecree(createDecree(0), true);
-
-    VoteState request = takeRequest();
-    castVotes(request, 1, 3, 4);
-
-    assertThat(request.promised()).isEqualTo(createPromise(1, 2).promised());
-    assertThat(decidedOwnerIds).containsExactly(2);
   }
 
   @Test
@@ -159,7 +161,7 @@ class ProposerTest {
 
   @Test
   void rejectedEarlyPreparationWaitsForAProposal() {
-    proposer.prepareAbove(Decrees.REGISTER, 1, null);
+    proposer.prepareInstance(Decrees.REGISTER, 1, null);
     takeRequest();
     castVotes(createPromise(7, 3), 0);
     post.clock.advanceMillis(MAX_BACKOFF_MILLIS);

@@ -51,15 +51,13 @@ class SoleVoterStartTest {
     post.localPost.setRoster(
         new Roster(1, posts, List.of())
             .withHistory(History.createBootstrapped(new UUID(1, 2), 1, List.of(0, 1))));
-    return post.createConsensusFactory()
-        .createConsensus(
-            post.grants,
-            decision -> {
-              if (decision.register() != Decree.ROSTER_REGISTER) {
-                post.grants.putGrant(decision.toGrant(), 0);
-              }
-            },
-            decree -> {});
+    return post.createConsensus(
+        decision -> {
+          if (decision.register() != Decree.ROSTER_REGISTER) {
+            post.grants.putGrant(decision.toGrant(), 0);
+          }
+        },
+        decree -> {});
   }
 
   private void runVoter(Runnable network) {

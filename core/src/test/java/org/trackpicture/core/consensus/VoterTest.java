@@ -22,10 +22,24 @@ class VoterTest {
   private static final int SENDER_ID = 1;
 
   private final ScriptedPost post = new ScriptedPost(0);
-  private final ConsensusFactory factory = post.createConsensusFactory();
-  private final Learner learner = factory.createLearner(decision -> {});
+  private final Learner learner =
+      new Learner(
+          post.clock,
+          post.settings,
+          post.messenger,
+          post.recordLog,
+          post.membership,
+          decision -> {});
   private final List<Decree> acceptedDecrees = new ArrayList<>();
-  private final Voter voter = factory.createVoter(learner, acceptedDecrees::add);
+  private final Voter voter =
+      new Voter(
+          post.counters,
+          post.messenger,
+          post.recordLog,
+          new VoterLog(post.clock, post.recordLog),
+          post.localPost,
+          learner,
+          request -> acceptedDecrees.add(request.toDecree()));
 
   private void sendRequest(VoteState request) {
     post.receiveMessage(SENDER_ID, new Proposals(1, 0, List.of(new Proposal(request, null))));

@@ -42,9 +42,7 @@ public final class ScriptedShard {
       this.id = id;
       post = new ScriptedPost(id, standbyCount);
       links = post.links;
-      consensus =
-          post.createConsensusFactory()
-              .createConsensus(post.grants, this::onDecision, decree -> {});
+      consensus = post.createConsensus(this::onDecision, decree -> {});
       History history = History.createBootstrapped(new UUID(1, 2), 1, List.of(id));
       consensus.adoptRoster(post.localPost.getRoster().withHistory(history), /* isFounder= */ true);
       dissemination =

@@ -1,7 +1,6 @@
 package org.trackpicture.core.replication.stream;
 
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.replication.replica.Replica;
@@ -20,26 +19,14 @@ public final class CompactedStreams {
   private final Subscriber subscriber;
   private final Mirrors mirrors;
   private final BurstDetector bursts;
-  private IntConsumer failoverListener = radioId -> {};
 
   public CompactedStreams(ClusterSettings settings, StreamFactory factory, Replica replica) {
     this.settings = settings;
     this.replica = replica;
     publisher = factory.createPublisher();
     subscriber = factory.createSubscriber();
-    mirrors = factory.createMirrors(this::resumeStream);
+    mirrors = factory.createMirrors(publisher::resumeStream);
     bursts = new BurstDetector(settings.precision());
-  }
-
-  public void setFailoverListener(IntConsumer listener) {
-    failoverListener = listener;
-  }
-
-  private void resumeStream(Mirror mirror, HandshakeMessage.Resume resume) {
-    publisher.resumeStream(mirror, resume);
-    if (!resume.isForced()) {
-      failoverListener.accept(mirror.subscriberId);
-    }
   }
 
   public static boolean isFrame(byte[] message) {
