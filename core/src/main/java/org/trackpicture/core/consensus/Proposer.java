@@ -17,6 +17,7 @@ import org.trackpicture.core.consensus.ConsensusMessages.Proposal;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposals;
 import org.trackpicture.core.consensus.ConsensusMessages.Votes;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.Messenger;
 
@@ -115,9 +116,10 @@ public final class Proposer {
     Attempt attempt = resumeAttempt(register, instance);
     if (promised != null && promised.compareTo(attempt.request.promised()) > 0) {
       attempt.highestRound = Math.max(attempt.highestRound, promised.round());
-      if (attempt.phase == Phase.PREPARED) {
+      // Any sooner, a post that never proposes would defeat every rival between its two phases.
+      if (attempt.phase == Phase.PREPARED
+          && clock.getMonotonicMillis() >= attempt.dueMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS) {
         attempt.phase = Phase.BACKING_OFF;
-        attempt.dueMillis = clock.getMonotonicMillis();
       }
     }
   }

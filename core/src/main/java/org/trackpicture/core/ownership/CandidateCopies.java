@@ -183,13 +183,16 @@ final class CandidateCopies {
   /** Returns whether the copy to {@code postId} has ended, or makes no progress. */
   boolean hasFailed(int postId) {
     Copy copy = Objects.requireNonNull(copiesByPost.get(postId));
+    SentPosition oldest = copy.unacknowledged.peekFirst();
+    if (oldest == null) {
+      // A copy follows only batches, and another post's higher log can replace the stored one.
+      return copy.isBroken || !copy.holds(storedLog.getPosition());
+    }
     return copy.isBroken
         || sender.hasFailed(postId)
-        || (!copy.unacknowledged.isEmpty()
-            && (clock.getMonotonicMillis() - copy.progressMillis > TimeBase.VOTE_BOUND_MILLIS
-                || storedLog.getPosition().index()
-                        - copy.unacknowledged.getFirst().position().index()
-                    > MAX_UNACKNOWLEDGED_UPDATE_COUNT));
+        || clock.getMonotonicMillis() - copy.progressMillis > TimeBase.VOTE_BOUND_MILLIS
+        || storedLog.getPosition().index() - oldest.position().index()
+            > MAX_UNACKNOWLEDGED_UPDATE_COUNT;
   }
 
   /** Returns whether {@code member} has the whole log once all that was sent has arrived. */

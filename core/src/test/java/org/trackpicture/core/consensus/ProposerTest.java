@@ -173,6 +173,20 @@ class ProposerTest {
   }
 
   @Test
+  void preparedAttemptLeavesARivalTheTimeForItsVote() {
+    proposer.prepareInstance(Decrees.REGISTER, 1, null);
+    castVotes(takeRequest(), 1, 2, 3);
+    Ballot rival = createPromise(7, 3).promised();
+
+    proposer.prepareInstance(Decrees.REGISTER, 1, rival);
+    assertThat(takeRequests()).isEmpty();
+
+    post.clock.advanceMillis(2 * MAX_BACKOFF_MILLIS);
+    proposer.prepareInstance(Decrees.REGISTER, 1, rival);
+    assertThat(takeRequest().promised().round()).isEqualTo(8);
+  }
+
+  @Test
   void attemptEndsWhenAnotherDecisionIsLearned() {
     proposer.proposeDecree(createDecree(0), false);
 

@@ -51,4 +51,23 @@ class ShardSenderTest {
 
     assertThat(shard.getGrant().epoch()).isEqualTo(2);
   }
+
+  /** Two restarted members can each recover the shard, and copy their logs to each other. */
+  @Test
+  void copyStartsAgainIfAHigherLogReplacesItsSource() {
+    submitReport("first");
+    shard.runForMillis(500);
+    shard.standby.links.queuedBytes = 16 << 20;
+    shard.isolateMember(shard.owner);
+    shard.runUntil(shard.standby::hasSealed);
+    StoredLog storedLog = shard.standby.ownership.getMember(0).getStoredLog();
+    ShardLog higherLog = ShardLog.fromSnapshot(storedLog.getLog().createSnapshot());
+    higherLog.appendBarrier();
+    storedLog.storeIfHigher(1, higherLog);
+
+    shard.standby.links.queuedBytes = 0;
+    shard.runForMillis(1_000);
+
+    assertThat(shard.getGrant().epoch()).isEqualTo(2);
+  }
 }
