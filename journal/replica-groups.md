@@ -106,3 +106,4 @@ A simulated second of the full `field` load takes about seven seconds of one pro
 
 The question for a 32-core machine: do `double-loss` and `area-jamming` meet their targets at full size and length on real processes, and if not, in which
 phase of a takeover does the time go?
+The same question applies to `chaos`, `gray-failures`, `degraded-links`, `mass-takeover` and `radio-brigade`.
