@@ -91,7 +91,7 @@ public final class Announcements {
     Announcement announcement = findReceived(postId);
     return announcement != null
         ? announcement.linkKbps()
-        : localPost.getRoster().getPost(postId).linkKbps();
+        : Math.min(localPost.getRoster().getPost(postId).linkKbps(), links.getPeerKbps(postId));
   }
 
   OptionalInt getDelayMillis(int postId) {
@@ -130,7 +130,7 @@ public final class Announcements {
           (isRadio(peerId) || isRadio(localPost.getPostId()))
               ? peerId == contactId && isReachable.test(peerId)
               : sentRevision == null || isReachable.test(peerId);
-      if (isContactDue || links.isHeard(peerId)) {
+      if (isContactDue || links.isHeard(peerId) || peerId == own.relayId()) {
         if (sentRevision == null || sentRevision < directRevision) {
           sentRevisions.put(peerId, message.revision());
           messenger.sendToMember(peerId, message);

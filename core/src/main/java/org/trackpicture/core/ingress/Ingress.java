@@ -44,6 +44,8 @@ public final class Ingress {
   /** Three bytes on the wire. A tag only tells apart submissions that hold an identical report. */
   private static final int TAG_COUNT = 1 << 21;
 
+  private static final String REPEATING_CLIENT_ID = "repetitions";
+
   private static final long RETRY_DELAY_MILLIS = 100;
 
   /** Awaits the announcement in which a peer that has reset its session reports a slow link. */
@@ -296,7 +298,15 @@ public final class Ingress {
       Route sentRoute = batch.route;
       Route route = router.getRoute(batch.shard, batch.terms.allowsProxy());
       if (sentRoute != null && route != null && !route.target().equals(sentRoute.target())) {
-        if (route.fencesPrevious() || !router.isAlive(sentRoute.target())) {
+        if (!sentRoute.proxy() && view.requiresRelayTo(sentRoute.target().postId())) {
+          // The link has become slow. Repeating a second of the fast rate must not hold up new
+          // requests.
+          batch.rank =
+              batch.isUrgent()
+                  ? batch.rank
+                  : fairOrder.assignRank(REPEATING_CLIENT_ID, batch.requests);
+          requeueBatch(batch);
+        } else if (route.fencesPrevious() || !router.isAlive(sentRoute.target())) {
           requeueBatch(batch);
         } else {
           hasOutdatedRoute = true;

@@ -33,6 +33,7 @@ final class AccessLink {
   /** With fewer senders, a queue on most paths can be that of one sender's uplink. */
   private static final int MIN_SHARED_QUEUE_PEER_COUNT = 4;
 
+  private static final int MAX_SHORT_BYTES = 200;
   private static final double HEADER_FRACTION = 0.15;
   private static final int TYPICAL_HEADER_BYTES = Network.OVERHEAD_BYTES + 26;
 
@@ -65,10 +66,15 @@ final class AccessLink {
 
   private static final double MIN_BACKGROUND_FRACTION = 0.02;
 
+  final int index;
+  final int configuredKbps;
+  final UplinkScheduler scheduler = new UplinkScheduler(this);
   final Pacer reservedPicturePacer = new Pacer();
 
+  /** The peers whose traffic this bearer paces. */
+  final List<Peer> peers = new ArrayList<>();
+
   private final Network network;
-  private final int bearerIndex;
   private final TrafficCounters counters;
   private final RateEstimator uplink;
   private final RateEstimator downlink;
@@ -81,6 +87,7 @@ final class AccessLink {
   private long backlogRecoveryEndMillis = Long.MIN_VALUE;
   private long intervalSentBytes;
   private long intervalRepairBytes;
+  private int intervalOneWayCount;
   private long intervalBackgroundBytes;
   private long nextBackgroundMillis = Long.MIN_VALUE;
   private double uplinkUtilization;
@@ -95,14 +102,11 @@ final class AccessLink {
   private boolean hasShares;
 
   AccessLink(
-      Network network,
-      int bearerIndex,
-      TrafficCounters counters,
-      int configuredKbps,
-      long nowMillis) {
+      Network network, int index, TrafficCounters counters, int configuredKbps, long nowMillis) {
 
     this.network = network;
-    this.bearerIndex = bearerIndex;
+    this.index = index;
+    this.configuredKbps = configuredKbps;
     this.counters = counters;
     uplink = new RateEstimator(configuredKbps, counters.congestionEvents);
     downlink = new RateEstimator(configuredKbps, counters.congestionEvents);
@@ -207,16 +211,19 @@ final class AccessLink {
 
   /** Sends {@code datagram} to the next hop and returns its wire bytes. */
   int transmitDatagram(int postId, int remoteBearer, byte[] datagram) {
-    network.sendDatagram(postId, new BearerPair(bearerIndex, remoteBearer), datagram);
+    network.sendDatagram(postId, new BearerPair(index, remoteBearer), datagram);
     return recordTransmission(datagram);
   }
 
   boolean tryTransmitOneWay(int postId, int remoteBearer, byte[] datagram) {
-    if (!hasSpareUplink() || !isOpen(true)) {
+    // A short answer, as in a bootstrap, must also leave a link that stays busy.
+    boolean isDue = datagram.length <= MAX_SHORT_BYTES && intervalOneWayCount == 0;
+    if (!(hasSpareUplink() || isDue) || !isOpen(true)) {
       return false;
     }
+    intervalOneWayCount++;
     counters.sent.addChunk(Channel.REQUEST, datagram.length);
-    if (bearerIndex == 0 && remoteBearer == 0) {
+    if (index == 0 && remoteBearer == 0) {
       network.sendOneWayDatagram(postId, datagram);
       recordTransmission(datagram);
     } else {
@@ -233,27 +240,23 @@ final class AccessLink {
     return wireBytes;
   }
 
-  /**
-   * Offers what an overdue relay was using to the other peers, so that its backup starts at the
-   * full rate.
-   */
-  void releaseOverdueShares(List<Peer> peers, long activeMillis) {
-    for (int index = 0; isSlow() && index < peers.size(); index++) {
-      if (peers.get(index).detector.isOverdue(activeMillis)
-          && peers.get(index).share.releaseUsage()) {
-        divideDownlink(peers);
+  /** Offers what an overdue relay was using to the other peers, among which is its backup. */
+  void releaseOverdueShares(long activeMillis) {
+    for (Peer peer : isSlow() ? peers : List.<Peer>of()) {
+      if (peer.detector.isOverdue(activeMillis) && peer.share.releaseUsage()) {
+        divideDownlink();
       }
     }
   }
 
-  void updateRates(List<Peer> peers, long nowMillis) {
+  void updateRates(long nowMillis) {
     pacer.refillTokens(nowMillis, getUplinkKbps());
     reservedPicturePacer.refillTokens(nowMillis, RESERVED_PICTURE_FRACTION * getUplinkKbps());
     isSendingPaused = nowMillis < sendPauseEndMillis;
     long elapsedMillis = nowMillis - intervalStartMillis;
     if (!hasShares && !isSlow()) {
       peers.forEach(peer -> peer.share.recordUsage(0, true));
-      divideDownlink(peers);
+      divideDownlink();
     }
     if (elapsedMillis < INTERVAL_MILLIS) {
       return;
@@ -289,7 +292,7 @@ final class AccessLink {
         peers.forEach(peer -> peer.path.outbound.resetBaseline());
       }
     }
-    divideDownlink(peers);
+    divideDownlink();
     uplinkUtilization = (double) intervalSentBytes * Byte.SIZE / elapsedMillis / getUplinkKbps();
     activePeerCount =
         (int) inboundIntervals.stream().filter(interval -> interval.deliveredKbps() > 0).count();
@@ -305,17 +308,19 @@ final class AccessLink {
             * (foreground - foregroundUtilization);
     intervalBackgroundBytes = 0;
     intervalRepairBytes = 0;
+    intervalOneWayCount = 0;
     intervalSentBytes = 0;
     intervalStartMillis = nowMillis;
   }
 
-  /** Gives the {@code peers} that have just moved here equal shares, because all have a backlog. */
-  void admitPeers(List<Peer> movedPeers, List<Peer> peers) {
-    movedPeers.forEach(peer -> peer.share.resetUsage());
-    divideDownlink(peers);
+  /** Peers that move here together get equal shares, because all have a backlog. */
+  void admitPeer(Peer peer) {
+    peers.add(peer);
+    peer.share.resetUsage();
+    divideDownlink();
   }
 
-  private void divideDownlink(List<Peer> peers) {
+  private void divideDownlink() {
     hasShares = true;
     DownlinkShare.divideCapacity(
         peers.stream().map(peer -> peer.share).toList(), getDownlinkKbps());

@@ -8,9 +8,8 @@ import org.trackpicture.core.wire.MalformedDataException;
 /** One decoded datagram of the link protocol. */
 sealed interface Datagram
     permits SessionDatagram,
-        BearerProbe,
+        PathProbe,
         Datagram.Offer,
-        Datagram.PathProbe,
         Datagram.CapacityProbe,
         Datagram.OneWay,
         Datagram.Envelope {
@@ -27,10 +26,7 @@ sealed interface Datagram
       case CAPACITY_PROBE -> CapacityProbe.readFrom(reader);
       case ONE_WAY ->
           new OneWay((int) FixedWidth.readValue(reader, Integer.BYTES), reader.readBytes());
-      case PATH_PROBE ->
-          (firstByte & BearerProbe.MARKER) == 0
-              ? new PathProbe()
-              : BearerProbe.readFrom(firstByte, reader);
+      case PATH_PROBE -> PathProbe.readFrom(firstByte, reader);
       case FORWARD, FORWARDED -> new Envelope(kind, reader.readUnsignedInt(), reader.readBytes());
     };
   }
@@ -50,13 +46,6 @@ sealed interface Datagram
       ByteWriter writer = new ByteWriter().writeEnum(DatagramKind.ONE_WAY);
       FixedWidth.writeValue(writer, historyTag, Integer.BYTES);
       return writer.writeBytes(message).toByteArray();
-    }
-  }
-
-  record PathProbe() implements Datagram {
-    @Override
-    public byte[] encodeDatagram() {
-      return new ByteWriter().writeEnum(DatagramKind.PATH_PROBE).toByteArray();
     }
   }
 

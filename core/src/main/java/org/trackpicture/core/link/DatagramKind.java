@@ -10,10 +10,7 @@ enum DatagramKind {
   IDENTIFIED,
   /** A proposal to replace the session; see {@link SessionIdentity}. */
   OFFER,
-  /**
-   * An empty datagram that tests the direct path while traffic takes an intermediate post; or a
-   * {@link BearerProbe}.
-   */
+  /** See {@link PathProbe}. */
   PATH_PROBE,
   /** A datagram that the receiver passes on to the named post. */
   FORWARD,

@@ -108,6 +108,19 @@ final class FailureDetector {
     }
   }
 
+  /** The peer needs a round trip to answer on a new path. */
+  void restartExpectation(long nowMillis) {
+    expectationStartMillis = nowMillis;
+    isSilent = false;
+    fastUntilMillis = NEVER;
+  }
+
+  /** Makes the peer unheard until it answers, as at the start of this process. */
+  void forgetContact() {
+    lastHeardMillis = NEVER;
+    remoteInterest = null;
+  }
+
   boolean isPeerLazy() {
     return isPeerLazy;
   }

@@ -12,7 +12,6 @@ import org.trackpicture.core.host.Clock;
  *
  * @param intermediateSelector maps a peer id to a post through which to probe it, or to {@link
  *     Route#DIRECT}
- * @param processId see {@link BearerProbe}
  */
 record LinkContext(
     Clock clock,
@@ -25,5 +24,4 @@ record LinkContext(
     Supplier<ClockReading> ownClockReading,
     IntUnaryOperator intermediateSelector,
     IntFunction<Peer> peersById,
-    IntSupplier maxMessageBytes,
-    short processId) {}
+    IntSupplier maxMessageBytes) {}

@@ -12,6 +12,7 @@ import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.wire.MalformedDataException;
@@ -28,6 +29,12 @@ public final class LinkLayer implements Links {
 
   private static final int CAPACITY_TEST_INTERVAL_MILLIS = 3000;
 
+  /** After a failover to a slow bearer, the relay has it to itself for this long. */
+  private static final int SUSPENSION_MILLIS = TimeBase.ROUND_TRIP_BOUND_MILLIS;
+
+  /** A new session costs about 8 kbit in each direction, so they take an eighth of a radio. */
+  private static final int RESUMPTION_SPACING_BITS = 64_000;
+
   private final LinkContext context;
   private final int localPostId;
   private final LinkListener listener;
@@ -35,13 +42,13 @@ public final class LinkLayer implements Links {
   private final List<PeerLink> links = new ArrayList<>();
   private final List<Peer> peers = new ArrayList<>();
   private final LocalBearers bearers;
+  private final Interval bearerInterval = new Interval();
   private Roster roster;
   private int historyTag;
   private int maxMessageBytes = ChannelAssembler.MAX_MESSAGE_BYTES;
   private ClockReading ownClockReading;
   private long nowMillis;
   private long activeMillis;
-  private long lastArrivalActiveMillis;
   private long nextCapacityTestMillis;
 
   public LinkLayer(
@@ -86,7 +93,9 @@ public final class LinkLayer implements Links {
     this.listener = listener;
     nowMillis = clock.getMonotonicMillis();
     TrafficCounters trafficCounters = new TrafficCounters(counters);
-    bearers = new LocalBearers(network, trafficCounters, linkKbps, nowMillis);
+    bearers =
+        new LocalBearers(
+            network, trafficCounters, linkKbps, (short) clock.getWallMillis(), nowMillis);
     context =
         new LinkContext(
             clock,
@@ -99,8 +108,7 @@ public final class LinkLayer implements Links {
             () -> ownClockReading,
             this::selectIntermediate,
             peerId -> getLink(peerId).peer,
-            () -> maxMessageBytes,
-            (short) clock.getWallMillis());
+            () -> maxMessageBytes);
     applyBearers();
   }
 
@@ -112,11 +120,7 @@ public final class LinkLayer implements Links {
   /** Applies a datagram that has arrived on the path {@code pair}. */
   public void onDatagram(int peerId, BearerPair pair, byte[] datagram) {
     readClock();
-    lastArrivalActiveMillis = activeMillis;
-    bearers.recordArrival(pair.local(), peers, activeMillis);
-    if (isPeer(peerId)) {
-      getLink(peerId).peer.paths.recordArrival(pair, activeMillis);
-    }
+    bearers.recordArrival(pair.local(), activeMillis);
     PeerLink link = null;
     try {
       link = dispatchDatagram(peerId, pair, datagram);
@@ -143,7 +147,7 @@ public final class LinkLayer implements Links {
 
   /** Reports that datagrams wait in the host, so that their delay is not taken for a slow link. */
   public void onReceiveBacklog() {
-    bearers.getAll().forEach(bearer -> bearer.accessLink.recordReceiveBacklog(nowMillis));
+    bearers.getAll().forEach(bearer -> bearer.recordReceiveBacklog(nowMillis));
     context.localHealth().recordReceiveBacklog(nowMillis, activeMillis);
   }
 
@@ -173,29 +177,38 @@ public final class LinkLayer implements Links {
       boolean hasBackup = !localPost.backupBearers().isEmpty() || !post.backupBearers().isEmpty();
       if (post.id() != localPostId
           && (findLink(post.id()) != null || (hasBackup && isPeer(post.id())))) {
-        getLink(post.id()).peer.paths.setPosts(localPost, post, activeMillis);
+        PeerLink link = getLink(post.id());
+        link.peer.paths.setPosts(localPost, post);
+        link.followSelectedPath(nowMillis, activeMillis);
       }
     }
   }
 
-  /** Moves each session to the path that is selected for it. */
-  private void followSelectedPaths() {
-    List<Peer> movedPeers = null;
+  /**
+   * A slow bearer can carry neither the backlog of a fast one, nor new sessions with all peers at
+   * once. They take this post for lost until their turn, and its relay passes on its announcement.
+   * If no fast post answers, there will be no relay, and the radios need each other for a quorum.
+   */
+  private void updateBearer() {
+    AccessLink previous = bearers.getCurrent();
+    bearers.updateCurrent(peers, activeMillis);
+    AccessLink current = bearers.getCurrent();
+    if (current == previous) {
+      return;
+    }
+    long sinceMillis = activeMillis - TimeBase.HEARTBEAT_MILLIS;
+    boolean expectsRelay =
+        peers.stream().anyMatch(peer -> peer.paths.hasFastContactSince(sinceMillis));
+    long turnMillis = activeMillis + SUSPENSION_MILLIS;
     for (PeerLink link : links) {
-      LocalBearer previous = link.peer.getBearer();
-      if (link.followSelectedPath(nowMillis) && link.peer.getBearer() != previous) {
-        previous.peers.remove(link.peer);
-        link.peer.getBearer().peers.add(link.peer);
-        movedPeers = movedPeers == null ? new ArrayList<>() : movedPeers;
-        movedPeers.add(link.peer);
+      link.peer.paths.announceBearer();
+      if (link.isSuspended() || (current.isSlow() && !previous.isSlow())) {
+        link.suspendUntil(expectsRelay && current.isSlow() ? turnMillis : activeMillis);
+        turnMillis += RESUMPTION_SPACING_BITS / current.configuredKbps;
+      } else {
+        link.followSelectedPath(nowMillis, activeMillis);
       }
     }
-    if (movedPeers != null) {
-      for (LocalBearer bearer : bearers.getAll()) {
-        bearer.accessLink.admitPeers(movedPeers, bearer.peers);
-      }
-    }
-    bearers.updateCurrent(activeMillis);
   }
 
   /** Lowers the limit for a received message, before the first session. */
@@ -234,36 +247,46 @@ public final class LinkLayer implements Links {
   /** Runs the timers, then transmits in order of priority. Call it at least every 5 ms. */
   public void runDueTasks() {
     readClock();
+    if (bearers.hasBackup() && bearerInterval.isDue(nowMillis, TimeBase.CHECK_INTERVAL_MILLIS)) {
+      updateBearer();
+    }
     // A listener can add links, which an iterator would not allow.
     for (int index = 0; index < links.size(); index++) {
+      links.get(index).resumeIfDue(nowMillis, activeMillis);
       links.get(index).notifyListener(listener);
     }
-    followSelectedPaths();
-    for (LocalBearer bearer : bearers.getAll()) {
-      bearer.accessLink.updateRates(bearer.peers, nowMillis);
-      bearer.accessLink.releaseOverdueShares(bearer.peers, activeMillis);
+    for (AccessLink bearer : bearers.getAll()) {
+      bearer.updateRates(nowMillis);
+      bearer.releaseOverdueShares(activeMillis);
     }
     testCapacity();
-    boolean isDownlinkSilent = activeMillis - lastArrivalActiveMillis > TimeBase.HEARTBEAT_MILLIS;
+    boolean isDownlinkSilent =
+        activeMillis - bearers.getLastArrivalMillis() > TimeBase.HEARTBEAT_MILLIS;
     for (PeerLink link : links) {
-      if (roster.isMember(link.peer.id)) {
-        link.peer.paths.transmitDueProbes(activeMillis);
+      if (isActive(link)) {
+        if (bearers.hasBackup()) {
+          link.peer.paths.transmitDueProbes(activeMillis);
+        }
         link.runTimers(nowMillis, activeMillis);
         link.peer.isUnheard =
             isDownlinkSilent && link.peer.detector.isOverdueBySharedInterest(activeMillis);
         if (link.getSession().outbound.hasBacklog()) {
-          link.peer.getBearer().scheduler.addSession(link.getSession());
+          link.peer.getAccessLink().scheduler.addSession(link.getSession());
         }
       }
     }
-    for (LocalBearer bearer : bearers.getAll()) {
+    for (AccessLink bearer : bearers.getAll()) {
       bearer.scheduler.transmitBacklog(nowMillis);
     }
     for (PeerLink link : links) {
-      if (roster.isMember(link.peer.id)) {
+      if (isActive(link)) {
         link.getSession().transmitMaintenance(nowMillis);
       }
     }
+  }
+
+  private boolean isActive(PeerLink link) {
+    return roster.isMember(link.peer.id) && !link.isSuspended();
   }
 
   /** The caller must not modify {@code message} afterwards. Its limit is 256 MiB less one byte. */
@@ -325,6 +348,14 @@ public final class LinkLayer implements Links {
     PeerLink link = findLink(peerId);
     if (link != null) {
       link.requestRestart();
+    }
+  }
+
+  @Override
+  public void resumeSession(int peerId) {
+    PeerLink link = findLink(peerId);
+    if (link != null && link.isSuspended()) {
+      link.suspendUntil(activeMillis);
     }
   }
 
@@ -446,17 +477,23 @@ public final class LinkLayer implements Links {
 
   @Override
   public boolean canSendBackground() {
-    return bearers.getCurrent().accessLink.canSendBackground(nowMillis);
+    return bearers.getCurrent().canSendBackground(nowMillis);
   }
 
   @Override
   public void recordBackgroundBytes(int byteCount) {
-    bearers.getCurrent().accessLink.recordBackgroundBytes(byteCount, nowMillis);
+    bearers.getCurrent().recordBackgroundBytes(byteCount, nowMillis);
   }
 
   @Override
   public int getMeasuredKbps() {
-    return bearers.getCurrent().accessLink.getMeasuredKbps();
+    return bearers.getCurrent().getMeasuredKbps();
+  }
+
+  @Override
+  public int getPeerKbps(int peerId) {
+    PeerLink link = findLink(peerId);
+    return link == null ? Integer.MAX_VALUE : link.peer.getLinkKbps();
   }
 
   @Override
@@ -482,7 +519,7 @@ public final class LinkLayer implements Links {
     }
     Datagram datagram = Datagram.decodeDatagram(bytes);
     int originId = senderId;
-    if (isPeer(senderId) && datagram instanceof Datagram.Envelope envelope) {
+    if (acceptsDatagrams(senderId) && datagram instanceof Datagram.Envelope envelope) {
       if (envelope.kind() == DatagramKind.FORWARD) {
         forwardDatagram(senderId, envelope);
         return null;
@@ -490,7 +527,7 @@ public final class LinkLayer implements Links {
       originId = envelope.postId();
       datagram = Datagram.decodeDatagram(envelope.content());
     }
-    if (!isPeer(originId) || datagram instanceof Datagram.Envelope) {
+    if (!acceptsDatagrams(originId) || datagram instanceof Datagram.Envelope) {
       context.counters().droppedDatagrams.add(1);
       return null;
     }
@@ -519,6 +556,10 @@ public final class LinkLayer implements Links {
             nowMillis,
             activeMillis));
     return link;
+  }
+
+  private boolean acceptsDatagrams(int postId) {
+    return isPeer(postId) && !getLink(postId).isSuspended();
   }
 
   private boolean isForeign(Datagram datagram) {
@@ -556,7 +597,7 @@ public final class LinkLayer implements Links {
   }
 
   private void testCapacity() {
-    AccessLink accessLink = bearers.getCurrent().accessLink;
+    AccessLink accessLink = bearers.getCurrent();
     if (!accessLink.isDegraded()) {
       nextCapacityTestMillis = nowMillis + CAPACITY_TEST_INTERVAL_MILLIS;
       accessLink.setTestable(true);
@@ -596,7 +637,9 @@ public final class LinkLayer implements Links {
         peers.stream()
             .filter(
                 peer ->
-                    isPeer(peer.id) && peer.route.isDirect() && peer.route.hearsDirectly(nowMillis))
+                    acceptsDatagrams(peer.id)
+                        && peer.route.isDirect()
+                        && peer.route.hearsDirectly(nowMillis))
             .filter(isCandidate)
             .toList();
     List<Peer> fast =
@@ -629,16 +672,18 @@ public final class LinkLayer implements Links {
       if (roster.isMember(peerId)) {
         link.peer.setConfiguredKbps(roster.getPost(peerId).linkKbps());
       }
-      if (Math.max(peerId, localPostId) < roster.posts().size()) {
-        link.peer.paths.setPosts(roster.getPost(localPostId), roster.getPost(peerId), activeMillis);
-      }
+
       while (linksByPeerId.size() <= peerId) {
         linksByPeerId.add(null);
       }
       linksByPeerId.set(peerId, link);
       links.add(link);
       peers.add(link.peer);
-      link.peer.getBearer().peers.add(link.peer);
+      link.peer.getAccessLink().peers.add(link.peer);
+      if (Math.max(peerId, localPostId) < roster.posts().size()) {
+        link.peer.paths.setPosts(roster.getPost(localPostId), roster.getPost(peerId));
+        link.followSelectedPath(nowMillis, activeMillis);
+      }
     }
     return link;
   }

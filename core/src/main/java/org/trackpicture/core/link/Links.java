@@ -66,6 +66,12 @@ public interface Links {
    */
   void resetSession(int peerId);
 
+  /**
+   * After a failover from a fast to a slow bearer, the peers get new sessions one at a time. This
+   * gives {@code peerId} its turn now.
+   */
+  default void resumeSession(int peerId) {}
+
   void setInterest(int peerId, Interest interest, boolean isMonitored);
 
   /**
@@ -151,6 +157,11 @@ public interface Links {
 
   /** Sets the cluster time that this post tells its peers. */
   default void setOwnClockReading(ClockReading reading) {}
+
+  /** Returns the rate that {@code peerId} last stated, which arrives before any message. */
+  default int getPeerKbps(int peerId) {
+    return Integer.MAX_VALUE;
+  }
 
   default BearerStatus getBearerStatus() {
     return BearerStatus.PRIMARY;

@@ -1,117 +1,195 @@
 package org.trackpicture.core.link;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Bearer;
 import org.trackpicture.core.host.Network;
+import org.trackpicture.core.host.TimeBase;
 
 /**
- * This post's bearers, in order of preference. It notices the loss of a whole bearer, which is
- * certain much sooner than that of any one path on it.
+ * This post's bearers, in order of preference, and the choice of the current one. That fails if it
+ * is silent, or if a later one reaches over twice as many peers. Only the time in which another
+ * bearer is heard counts, so a pause or an outage of all bearers changes nothing.
  *
  * <p>Times are on the clock of the {@link FailureDetector} unless their name says otherwise.
  */
 final class LocalBearers {
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
   /** Exceeds the difference between the delays of a satellite and a radio. */
   private static final long MIN_TIMEOUT_MILLIS = 450;
+
+  /** No single gap between the arrivals on other bearers counts for more than this. */
+  private static final long MAX_STEP_MILLIS = MIN_TIMEOUT_MILLIS / 3;
+
+  /** A longer gap between arrivals is an outage. */
+  private static final long MAX_GAP_MILLIS = 1_000;
 
   private static final int MISSED_HEARTBEAT_COUNT = 4;
 
   /** The silence of a single peer is its own as likely as this bearer's. */
   private static final int MIN_PEER_COUNT = 2;
 
+  /** A failed bearer must work for this long. The time doubles whenever it fails again soon. */
+  private static final long MIN_RETURN_DELAY_MILLIS = 5_000;
+
+  private static final long MAX_RETURN_DELAY_MILLIS = 40_000;
+
   private final Network network;
   private final TrafficCounters counters;
-  private final List<LocalBearer> bearers = new ArrayList<>();
+  private final short processId;
+  private final List<AccessLink> bearers = new ArrayList<>();
+  private final long[] arrivalMillis = new long[Bearer.MAX_COUNT];
+  private final long[] unstableAtMillis = new long[Bearer.MAX_COUNT];
   private int currentIndex;
-  private long lastArrivalMillis;
+  private long revision;
+  private long lastArrivalMillis = NEVER;
+  private long silentMillis;
+  private long unusableMillis;
+  private long returnedAtMillis = NEVER;
+  private long returnDelayMillis;
 
-  LocalBearers(Network network, TrafficCounters counters, int primaryKbps, long monotonicMillis) {
+  LocalBearers(
+      Network network,
+      TrafficCounters counters,
+      int primaryKbps,
+      short processId,
+      long monotonicMillis) {
     this.network = network;
     this.counters = counters;
-    bearers.add(createBearer(0, primaryKbps, monotonicMillis));
+    this.processId = processId;
+    bearers.add(new AccessLink(network, 0, counters, primaryKbps, monotonicMillis));
+    Arrays.fill(arrivalMillis, NEVER);
   }
 
   /** Takes the roster's list. The rate of the first bearer is that of the post's configuration. */
   void setBearers(List<Bearer> configured, long monotonicMillis) {
-    bearers.subList(Math.min(bearers.size(), configured.size()), bearers.size()).clear();
-    currentIndex = Math.min(currentIndex, bearers.size() - 1);
+    List<AccessLink> previous = List.copyOf(bearers);
+    bearers.subList(1, bearers.size()).clear();
     for (int index = 1; index < configured.size(); index++) {
       int linkKbps = configured.get(index).linkKbps();
-      if (index == bearers.size()) {
-        bearers.add(createBearer(index, linkKbps, monotonicMillis));
-      } else if (bearers.get(index).configuredKbps != linkKbps) {
-        bearers.set(index, createBearer(index, linkKbps, monotonicMillis));
-      }
+      bearers.add(
+          index < previous.size() && previous.get(index).configuredKbps == linkKbps
+              ? previous.get(index)
+              : new AccessLink(network, index, counters, linkKbps, monotonicMillis));
     }
+    setCurrent(Math.min(currentIndex, bearers.size() - 1));
   }
 
-  private LocalBearer createBearer(int index, int linkKbps, long monotonicMillis) {
-    return new LocalBearer(
-        index, linkKbps, new AccessLink(network, index, counters, linkKbps, monotonicMillis));
+  boolean hasBackup() {
+    return bearers.size() > 1;
   }
 
-  List<LocalBearer> getAll() {
+  List<AccessLink> getAll() {
     return bearers;
   }
 
-  LocalBearer getBearer(int index) {
+  AccessLink getBearer(int index) {
     return bearers.get(index);
   }
 
-  /** Returns the most preferred bearer that carries any peer's traffic, or last did. */
-  LocalBearer getCurrent() {
+  /** Returns the most preferred bearer that this post uses. All earlier ones have failed. */
+  AccessLink getCurrent() {
     return bearers.get(currentIndex);
   }
 
-  void recordArrival(int index, List<Peer> peers, long nowMillis) {
+  PathProbe createProbe(boolean isReply) {
+    return new PathProbe(processId, revision, currentIndex, isReply);
+  }
+
+  long getLastArrivalMillis() {
+    return lastArrivalMillis;
+  }
+
+  void recordArrival(int index, long nowMillis) {
     long gapMillis = nowMillis - lastArrivalMillis;
+    long stepMillis = Math.min(gapMillis, MAX_STEP_MILLIS);
     lastArrivalMillis = nowMillis;
-    for (LocalBearer bearer : bearers) {
-      if (bearer.index == index) {
-        bearer.lastArrivalMillis = nowMillis;
-        bearer.silence.recordArrival();
-      } else if (hasTimedOut(bearer, gapMillis, nowMillis)) {
-        bearer.silence.recordArrival();
-        peers.forEach(peer -> peer.paths.markBearerFailed(bearer.index, nowMillis));
+    arrivalMillis[index] = nowMillis;
+    silentMillis = index == currentIndex ? 0 : silentMillis + stepMillis;
+    // After an outage, the first reply can need the transport's handshake too.
+    unusableMillis =
+        gapMillis > MAX_GAP_MILLIS
+            ? -TimeBase.ROUND_TRIP_BOUND_MILLIS
+            : unusableMillis + stepMillis;
+  }
+
+  /** Leaves a bearer that has failed, or returns to an earlier one that is stable again. */
+  void updateCurrent(List<Peer> peers, long nowMillis) {
+    int stableIndex = currentIndex;
+    int alternativeIndex = currentIndex;
+    int maxLaterCount = 0;
+    boolean isCurrentUsable = false;
+    for (int index = bearers.size() - 1; index >= 0; index--) {
+      int peerCount = 0;
+      for (Peer peer : peers) {
+        peerCount += peer.paths.isAnsweringOn(index, nowMillis) ? 1 : 0;
       }
+      boolean isUsable = peerCount > 0 && 2 * peerCount >= maxLaterCount;
+      maxLaterCount = Math.max(maxLaterCount, peerCount);
+      isCurrentUsable |= isUsable && index == currentIndex;
+      if (index != currentIndex && isUsable && nowMillis - arrivalMillis[index] <= MAX_GAP_MILLIS) {
+        alternativeIndex = index;
+      }
+      if (index >= currentIndex || index != alternativeIndex) {
+        unstableAtMillis[index] = nowMillis;
+      } else if (nowMillis - unstableAtMillis[index] > returnDelayMillis) {
+        stableIndex = index;
+      }
+    }
+    if (isCurrentUsable || alternativeIndex == currentIndex) {
+      unusableMillis = Math.min(0, unusableMillis);
+    }
+    boolean hasFailed = unusableMillis >= TimeBase.ROUND_TRIP_BOUND_MILLIS || isSilent(nowMillis);
+    int nextIndex = hasFailed ? alternativeIndex : stableIndex;
+    if (nextIndex < currentIndex) {
+      returnedAtMillis = nowMillis;
+    } else if (nextIndex > currentIndex) {
+      returnDelayMillis =
+          nowMillis - returnedAtMillis < MAX_RETURN_DELAY_MILLIS
+              ? Math.min(MAX_RETURN_DELAY_MILLIS, 2 * returnDelayMillis)
+              : MIN_RETURN_DELAY_MILLIS;
+    }
+    setCurrent(nextIndex);
+  }
+
+  private void setCurrent(int index) {
+    if (index != currentIndex) {
+      counters.bearerChanges.add(1);
+      currentIndex = index;
+      revision++;
+      silentMillis = 0;
+      unusableMillis = -TimeBase.ROUND_TRIP_BOUND_MILLIS;
     }
   }
 
-  private static boolean hasTimedOut(LocalBearer bearer, long gapMillis, long nowMillis) {
+  /** Returns whether the current bearer has missed the heartbeats of several peers. */
+  private boolean isSilent(long nowMillis) {
+    if (silentMillis < MIN_TIMEOUT_MILLIS) {
+      return false;
+    }
     int peerCount = 0;
     double heartbeatsPerMilli = 0;
-    for (Peer peer : bearer.peers) {
+    for (Peer peer : getCurrent().peers) {
       Links.Interest interest = peer.detector.getSharedInterest();
-      if (interest != null && peer.paths.isInContact(nowMillis)) {
+      if (interest != null && peer.detector.isHeard(nowMillis)) {
         peerCount++;
         heartbeatsPerMilli += 1.0 / peer.detector.getExpectedIntervalMillis(interest);
       }
     }
     return peerCount >= MIN_PEER_COUNT
-        && bearer.silence.addSilence(
-            gapMillis,
-            Math.max(MIN_TIMEOUT_MILLIS, (long) (MISSED_HEARTBEAT_COUNT / heartbeatsPerMilli)));
-  }
-
-  void updateCurrent(long nowMillis) {
-    for (int index = 0; bearers.size() > 1 && index < bearers.size(); index++) {
-      if (bearers.get(index).peers.stream().anyMatch(peer -> peer.paths.isInContact(nowMillis))) {
-        counters.bearerChanges.add(index == currentIndex ? 0 : 1);
-        currentIndex = index;
-        return;
-      }
-    }
+        && silentMillis * heartbeatsPerMilli >= MISSED_HEARTBEAT_COUNT;
   }
 
   BearerStatus getStatus(long nowMillis) {
     return new BearerStatus(
         currentIndex,
-        bearers.stream()
+        IntStream.range(0, bearers.size())
             .filter(
-                bearer ->
-                    nowMillis - bearer.lastArrivalMillis <= PathSelector.MAX_PROBE_INTERVAL_MILLIS)
-            .map(bearer -> bearer.index)
+                index -> nowMillis - arrivalMillis[index] <= PathSelector.MAX_PROBE_INTERVAL_MILLIS)
+            .boxed()
             .toList());
   }
 }

@@ -4,18 +4,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.Bearer;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.TimeBase;
 
 /**
- * Selects the path to one peer among the pairs of bearers that share a network.
- *
- * <p>Each end decides only on which paths it does not hear the other, and says so in the {@link
- * BearerProbe}s that it sends on every path. Both use the first path that neither has marked as
- * failed, so they agree without a negotiation. A path fails only while the peer is heard on
- * another, so a peer that stops or pauses changes nothing.
+ * The paths to one peer, which are the pairs of bearers that share a network. Each post states its
+ * current bearer in its {@link PathProbe}s, and both use the first path that has no earlier bearer
+ * at either end. Only a post with several bearers probes them.
  *
  * <p>All times are on the clock of the {@link FailureDetector}.
  */
@@ -23,309 +19,176 @@ final class PathSelector {
   static final long MAX_PROBE_INTERVAL_MILLIS = 10_000;
 
   private static final long NEVER = Long.MIN_VALUE / 2;
-  private static final int MISSED_HEARTBEAT_COUNT = 3;
-  private static final int MISSED_PROBE_COUNT = 4;
+  private static final int MISSED_REPLY_COUNT = 3;
 
-  /** 17 times a probe, so that one probe of each post takes 6% of an idle bearer. */
+  /** 17 times a probe, so that one probe to each post takes 6% of an idle bearer. */
   private static final long PROBE_SPACING_BITS = 10_000;
 
-  /** Probes are this much rarer on the selected path, and on a slow bearer that is in use. */
-  private static final int BUSY_PATH_FACTOR = 8;
+  /** Probes are this much rarer on a slow bearer that is in use. */
+  private static final int BUSY_BEARER_FACTOR = 8;
 
-  private static final long REPEAT_DELAY_MILLIS = 100;
-
-  /** A peer that is silent on all paths for this long can have restarted. */
-  private static final long CONTACT_TIMEOUT_MILLIS = 2_000;
-
-  /** A failed path must work for this long. The time doubles whenever the path fails again soon. */
-  private static final long MIN_RETURN_DELAY_MILLIS = 5_000;
-
-  private static final long MAX_RETURN_DELAY_MILLIS = 40_000;
+  private static final int ANNOUNCEMENT_COUNT = 3;
 
   private static final class Path {
     final BearerPair pair;
-    final SilenceMeter silence = new SilenceMeter();
-    int remoteKbps;
-    boolean hasFailed;
-    boolean isReplyDue;
-    long lastArrivalMillis = NEVER;
-    long heardSinceMillis;
-    long lastProbeMillis = NEVER;
-    long recoveredAtMillis = NEVER;
-    long returnDelayMillis;
+    final int remoteKbps;
+    long nextProbeMillis = NEVER;
+    int announcementCount;
 
-    Path(BearerPair pair) {
+    /** When the path last worked in both directions. */
+    long contactMillis = NEVER;
+
+    Path(BearerPair pair, int remoteKbps) {
       this.pair = pair;
+      this.remoteKbps = remoteKbps;
     }
   }
 
   private final Peer peer;
   private final LinkContext context;
+  private final LocalBearers bearers;
   private List<Path> paths = List.of();
-  private @Nullable Path selected;
-  private @Nullable BearerProbe report;
-  private boolean hasAlternatives;
-  private long revision;
-  private int announcementCount;
-  private long lastArrivalMillis = NEVER;
-
-  /** When the selected path was selected, or the peer was last not monitored. */
-  private long expectedSinceMillis;
+  private PathProbe report = new PathProbe((short) 0, 0, 0, false);
+  private long lastAnswerMillis = NEVER;
 
   PathSelector(Peer peer, LinkContext context) {
     this.peer = peer;
     this.context = context;
+    bearers = context.bearers();
   }
 
   /** Both posts list their paths in the same order. */
-  void setPosts(RosterPost localPost, RosterPost remotePost, long nowMillis) {
-    List<Bearer> localBearers = localPost.getBearers();
-    List<Bearer> remoteBearers = remotePost.getBearers();
+  void setPosts(RosterPost localPost, RosterPost remotePost) {
     List<Path> newPaths = new ArrayList<>();
     for (BearerPair pair : localPost.getBearerPairs(remotePost)) {
       Path path = findPath(pair);
-      path = path == null ? new Path(pair) : path;
-      path.remoteKbps = remoteBearers.get(pair.remote()).linkKbps();
-      newPaths.add(path);
+      int remoteKbps = remotePost.getBearers().get(pair.remote()).linkKbps();
+      newPaths.add(
+          path != null && path.remoteKbps == remoteKbps ? path : new Path(pair, remoteKbps));
     }
     newPaths.sort(
         Comparator.<Path>comparingInt(path -> path.pair.local() + path.pair.remote())
             .thenComparingInt(
                 path -> localPost.id() < remotePost.id() ? path.pair.local() : path.pair.remote()));
     paths = newPaths;
-    hasAlternatives = localBearers.size() > 1 || paths.size() > 1;
-    selectPath(nowMillis);
   }
 
   /** Returns null if the two posts share no network. */
-  @Nullable BearerPair getSelectedPair() {
-    return selected == null ? null : selected.pair;
+  @Nullable BearerPair selectPair() {
+    return paths.stream()
+        .map(path -> path.pair)
+        .min(Comparator.comparing(this::hasFailedEnd))
+        .orElse(null);
   }
 
-  /** Returns the roster's rate of the peer's end of the selected path, or 0. */
-  int getRemoteKbps() {
-    return selected == null ? 0 : selected.remoteKbps;
+  private boolean hasFailedEnd(BearerPair pair) {
+    return pair.local() < bearers.getCurrent().index || pair.remote() < report.currentBearer();
   }
 
-  /** Returns the bearer that paces the traffic, which without a path takes an intermediate post. */
-  LocalBearer getLocalBearer() {
-    return selected != null
-            && isUsable(selected)
-            && (paths.size() > 1 || peer.route.isHeardDirectly())
-        ? context.bearers().getBearer(selected.pair.local())
-        : context.bearers().getCurrent();
+  /** Returns the roster's rate of the peer's end of {@code pair}, or 0 if that is no path. */
+  int getRemoteKbps(BearerPair pair) {
+    Path path = findPath(pair);
+    return path == null ? 0 : path.remoteKbps;
   }
 
-  /** Returns whether the selected path works in both directions. */
-  boolean isInContact(long nowMillis) {
-    return selected != null
-        && isUsable(selected)
-        && nowMillis - selected.lastArrivalMillis <= CONTACT_TIMEOUT_MILLIS
-        && (paths.size() > 1 || isOnlyPathStable(selected, nowMillis));
+  int getKbps(BearerPair pair) {
+    return findPath(pair) == null
+        ? 0
+        : Math.min(getRemoteKbps(pair), bearers.getBearer(pair.local()).configuredKbps);
   }
 
-  /** An only path carries traffic as soon as it can, but the post returns to its bearer later. */
-  private boolean isOnlyPathStable(Path path, long nowMillis) {
-    return peer.route.isHeardDirectly()
-        && (path.pair.local() >= context.bearers().getCurrent().index
-            || nowMillis - path.heardSinceMillis >= MIN_RETURN_DELAY_MILLIS);
-  }
-
-  /** Records any datagram that the peer itself has sent on {@code pair}. */
-  void recordArrival(BearerPair pair, long nowMillis) {
-    Path arrivalPath = hasAlternatives ? findPath(pair) : null;
-    if (arrivalPath == null) {
-      return;
+  /** Answers {@code probe}. Returns whether the peer has changed its bearer. */
+  boolean recordProbe(PathProbe probe, BearerPair pair, long nowMillis) {
+    if (probe.isReply()) {
+      recordAnswer(pair, 0, nowMillis);
+    } else if (findPath(pair) != null) {
+      transmitProbe(pair, true);
     }
-    long gapMillis = nowMillis - lastArrivalMillis;
-    lastArrivalMillis = nowMillis;
+    int previousBearer = report.currentBearer();
+    if (report.processId() != probe.processId() || report.revision() <= probe.revision()) {
+      report = probe;
+    }
+    return report.currentBearer() != previousBearer;
+  }
+
+  /** Records an answer to a datagram that arrived {@code holdMillis} before the peer answered. */
+  void recordAnswer(BearerPair pair, long holdMillis, long nowMillis) {
+    Path path = bearers.hasBackup() ? findPath(pair) : null;
+    if (path != null) {
+      path.contactMillis = Math.max(path.contactMillis, nowMillis - holdMillis);
+      lastAnswerMillis = nowMillis;
+    }
+  }
+
+  /** A peer that pauses is late on all paths, so each is compared with its last answer. */
+  boolean isAnsweringOn(int bearerIndex, long nowMillis) {
+    long newestMillis = Math.max(lastAnswerMillis, nowMillis - TimeBase.VOTE_BOUND_MILLIS);
     for (Path path : paths) {
-      if (path == arrivalPath) {
-        recordPathArrival(path, nowMillis);
-      } else if (gapMillis > CONTACT_TIMEOUT_MILLIS && isExpected(path)) {
-        path.silence.extendTimeout();
-      } else if (!path.hasFailed && path.silence.addSilence(gapMillis, getTimeoutMillis(path))) {
-        setFailed(path, true, nowMillis);
+      if (path.pair.local() == bearerIndex
+          && newestMillis - path.contactMillis <= MISSED_REPLY_COUNT * getIntervalMillis(path)) {
+        return true;
       }
     }
+    return false;
   }
 
-  private void recordPathArrival(Path path, long nowMillis) {
-    if (nowMillis - path.lastArrivalMillis
-            > (paths.size() > 1
-                ? MISSED_HEARTBEAT_COUNT * getProbeIntervalMillis(path)
-                : CONTACT_TIMEOUT_MILLIS)
-        || (paths.size() == 1 && !peer.route.isHeardDirectly())) {
-      path.heardSinceMillis = nowMillis;
-    }
-    if (path.hasFailed
-        && (nowMillis - path.heardSinceMillis >= path.returnDelayMillis
-            || paths.stream().noneMatch(this::isUsable))) {
-      setFailed(path, false, nowMillis);
-    }
-    path.lastArrivalMillis = nowMillis;
-    path.silence.recordArrival();
+  /** Returns whether the peer has answered on a fast bearer of its own since the given time. */
+  boolean hasFastContactSince(long sinceMillis) {
+    return paths.stream()
+        .anyMatch(
+            path -> path.contactMillis >= sinceMillis && path.remoteKbps >= AccessLink.SLOW_KBPS);
   }
 
-  void recordProbe(BearerProbe probe, BearerPair pair, long nowMillis) {
-    if (report == null
-        || report.processId() != probe.processId()
-        || report.revision() <= probe.revision()) {
-      report = probe;
-      selectPath(nowMillis);
-    }
-    Path path = findPath(pair);
-    if (path != null && path != selected) {
-      path.isReplyDue |= probe.requestsReply();
-    }
-  }
-
-  void markBearerFailed(int bearerIndex, long nowMillis) {
+  /** Probes every path at once, because the peer can have changed its bearer too. */
+  void announceBearer() {
     for (Path path : paths) {
-      if (path.pair.local() == bearerIndex && !path.hasFailed) {
-        setFailed(path, true, nowMillis);
+      if (path.pair.local() >= bearers.getCurrent().index) {
+        path.announcementCount = ANNOUNCEMENT_COUNT;
+        path.nextProbeMillis = 0;
       }
     }
   }
 
   void transmitDueProbes(long nowMillis) {
-    if (paths.size() < 2 || selected == null) {
-      return;
-    }
-    if (!isExpected(selected)) {
-      expectedSinceMillis = nowMillis;
-    } else if (nowMillis - expectedSinceMillis < peer.path.getRoundTripMillis()) {
-      // The peer cannot know yet that it must send heartbeats on this path.
-      selected.silence.recordArrival();
-    }
-    boolean isSearching = isSelectedPathLate(selected, nowMillis);
     for (Path path : paths) {
-      boolean requestsReply = isSearching && path != selected;
-      boolean announces = announcementCount > 0 && path == selected;
-      long intervalMillis =
-          announces || path.isReplyDue
-              ? REPEAT_DELAY_MILLIS
-              : requestsReply ? TimeBase.HEARTBEAT_MILLIS : getProbeIntervalMillis(path);
-      if (nowMillis - path.lastProbeMillis >= intervalMillis) {
-        announcementCount -= announces ? 1 : 0;
-        transmitProbe(path, requestsReply, nowMillis);
+      if (path.nextProbeMillis == NEVER) {
+        // The phase differs between peers, so that a bearer gets its replies evenly.
+        path.nextProbeMillis = nowMillis + context.random().nextLong(getIntervalMillis(path));
       }
-    }
-  }
-
-  private void transmitProbe(Path path, boolean requestsReply, long nowMillis) {
-    // The phase differs between peers, so that a bearer gets its probes evenly.
-    path.lastProbeMillis =
-        path.lastProbeMillis == NEVER && announcementCount == 0
-            ? nowMillis - context.random().nextLong(getProbeIntervalMillis(path))
-            : nowMillis;
-    path.isReplyDue = false;
-    int failedPaths = 0;
-    for (Path other : paths) {
-      failedPaths |= other.hasFailed ? getBit(other.pair) : 0;
-    }
-    BearerProbe probe =
-        new BearerProbe(
-            context.processId(),
-            revision,
-            failedPaths,
-            context.bearers().getCurrent().index,
-            requestsReply);
-    context
-        .bearers()
-        .getBearer(path.pair.local())
-        .accessLink
-        .transmitDatagram(peer.id, path.pair.remote(), probe.encodeDatagram());
-  }
-
-  /** True for a limited time, after which the peer has probably stopped. */
-  private boolean isSelectedPathLate(Path path, long nowMillis) {
-    long lateMillis =
-        nowMillis
-            - Math.max(path.lastArrivalMillis, expectedSinceMillis + peer.path.getRoundTripMillis())
-            - getMissedHeartbeatsMillis();
-    return lateMillis > 0
-        && (lateMillis < TimeBase.VOTE_BOUND_MILLIS
-            || nowMillis - lastArrivalMillis < CONTACT_TIMEOUT_MILLIS);
-  }
-
-  private void setFailed(Path path, boolean hasFailed, long nowMillis) {
-    path.hasFailed = hasFailed;
-    if (hasFailed) {
-      path.lastArrivalMillis = NEVER;
-      path.returnDelayMillis =
-          nowMillis - path.recoveredAtMillis < MAX_RETURN_DELAY_MILLIS
-              ? Math.min(MAX_RETURN_DELAY_MILLIS, 2 * path.returnDelayMillis)
-              : MIN_RETURN_DELAY_MILLIS;
-    } else {
-      path.recoveredAtMillis = nowMillis;
-    }
-    revision++;
-    announcementCount = 2;
-    selectPath(nowMillis);
-  }
-
-  /** Without a usable path, heartbeats take one on which this post still hears the peer. */
-  private void selectPath(long nowMillis) {
-    Path best =
-        paths.stream()
-            .min(Comparator.comparingInt(path -> isUsable(path) ? 0 : path.hasFailed ? 2 : 1))
-            .orElse(null);
-    if (best != selected) {
-      selected = best;
-      expectedSinceMillis = nowMillis;
-      if (best != null) {
-        best.silence.recordArrival();
-        best.lastProbeMillis = NEVER;
+      if (nowMillis < path.nextProbeMillis) {
+        continue;
       }
+      boolean announces = path.announcementCount > 0;
+      boolean hasHeartbeats =
+          path.pair.equals(peer.getPair())
+              && peer.route.isDirect()
+              && peer.detector.getSharedInterest() != null;
+      if (announces || !hasHeartbeats) {
+        transmitProbe(path.pair, false);
+      }
+      path.announcementCount -= announces ? 1 : 0;
+      path.nextProbeMillis =
+          nowMillis + (announces ? TimeBase.RELAY_HEARTBEAT_MILLIS : getIntervalMillis(path));
     }
   }
 
-  private boolean isUsable(Path path) {
-    return !path.hasFailed
-        && (report == null || (report.failedPaths() & getBit(path.pair.reverseEnds())) == 0);
+  private void transmitProbe(BearerPair pair, boolean isReply) {
+    bearers
+        .getBearer(pair.local())
+        .transmitDatagram(peer.id, pair.remote(), bearers.createProbe(isReply).encodeDatagram());
   }
 
-  /** Returns whether the heartbeats of the session should arrive on {@code path}. */
-  private boolean isExpected(Path path) {
-    return path == selected && peer.detector.getSharedInterest() != null;
-  }
-
-  /** The round trip bounds the time by which another path can be faster. */
-  private long getTimeoutMillis(Path path) {
-    return isExpected(path)
-        ? getMissedHeartbeatsMillis() + peer.path.getRoundTripMillis()
-        : MISSED_PROBE_COUNT * getProbeIntervalMillis(path) + TimeBase.VOTE_BOUND_MILLIS;
-  }
-
-  private long getMissedHeartbeatsMillis() {
-    return (long) MISSED_HEARTBEAT_COUNT
-        * peer.detector.getExpectedIntervalMillis(peer.detector.getSharedInterest());
-  }
-
-  private long getProbeIntervalMillis(Path path) {
-    int localKbps = context.bearers().getBearer(path.pair.local()).configuredKbps;
+  private long getIntervalMillis(Path path) {
+    AccessLink current = bearers.getCurrent();
     boolean isBusy =
-        path == selected
-            || (localKbps < AccessLink.SLOW_KBPS
-                && path.pair.local() == context.bearers().getCurrent().index)
-            || (path.remoteKbps < AccessLink.SLOW_KBPS
-                && path.pair.remote() == (report == null ? 0 : report.currentBearer()));
-    long spacingMillis =
-        context.postCount().getAsInt()
-            * PROBE_SPACING_BITS
-            / Math.max(1, Math.min(localKbps, path.remoteKbps));
+        path.pair.local() >= current.index
+            && ((current.isSlow() && path.pair.local() == current.index)
+                || (path.remoteKbps < AccessLink.SLOW_KBPS
+                    && path.pair.remote() == report.currentBearer()));
+    long spacingMillis = context.postCount().getAsInt() * PROBE_SPACING_BITS / getKbps(path.pair);
     return Math.min(
         MAX_PROBE_INTERVAL_MILLIS,
-        Math.max(TimeBase.HEARTBEAT_MILLIS, spacingMillis) * (isBusy ? BUSY_PATH_FACTOR : 1));
-  }
-
-  /** Returns whether both ends of {@code pair} are fast, so that it could carry every role. */
-  boolean isFast(BearerPair pair) {
-    Path path = findPath(pair);
-    return path != null
-        && Math.min(path.remoteKbps, context.bearers().getBearer(pair.local()).configuredKbps)
-            >= AccessLink.SLOW_KBPS;
+        Math.max(TimeBase.HEARTBEAT_MILLIS, spacingMillis) * (isBusy ? BUSY_BEARER_FACTOR : 1));
   }
 
   private @Nullable Path findPath(BearerPair pair) {
@@ -335,9 +198,5 @@ final class PathSelector {
       }
     }
     return null;
-  }
-
-  private static int getBit(BearerPair pair) {
-    return 1 << (pair.local() * Bearer.MAX_COUNT + pair.remote());
   }
 }

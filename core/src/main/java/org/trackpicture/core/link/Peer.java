@@ -27,7 +27,7 @@ final class Peer {
   long lastConfirmedMillis;
 
   private final LinkContext context;
-  private LocalBearer bearer;
+  private AccessLink bearer;
   private @Nullable BearerPair pair = BearerPair.PRIMARY;
   private boolean hasChangedPath;
 
@@ -44,15 +44,11 @@ final class Peer {
     identity = new SessionIdentity(context.random());
     detector = new FailureDetector(path, context.localHealth(), activeMillis);
     route = new Route(context.counters().routeChanges);
-    share = new DownlinkShare(bearer.accessLink.getDownlinkKbps() / 2);
-  }
-
-  LocalBearer getBearer() {
-    return bearer;
+    share = new DownlinkShare(bearer.getDownlinkKbps() / 2);
   }
 
   AccessLink getAccessLink() {
-    return bearer.accessLink;
+    return bearer;
   }
 
   /** Returns the path that the traffic takes, or null if the two posts share no network. */
@@ -62,15 +58,26 @@ final class Peer {
 
   /** Adopts the choice of {@link #paths}. Returns whether that changes the path or its bearer. */
   boolean followSelectedPath(long nowMillis) {
-    LocalBearer newBearer = paths.getLocalBearer();
-    if (newBearer == bearer && Objects.equals(pair, paths.getSelectedPair())) {
+    BearerPair newPair = paths.selectPair();
+    // Without a path on a working bearer, the traffic takes an intermediate post.
+    AccessLink newBearer =
+        context
+            .bearers()
+            .getBearer(
+                Math.max(
+                    context.bearers().getCurrent().index, newPair == null ? 0 : newPair.local()));
+    if (newBearer == bearer && Objects.equals(pair, newPair)) {
       return false;
     }
-    if (!Objects.equals(pair, paths.getSelectedPair())) {
+    if (!Objects.equals(pair, newPair)) {
       route.setIntermediate(Route.DIRECT);
     }
+    if (newBearer != bearer) {
+      bearer.peers.remove(this);
+      newBearer.admitPeer(this);
+    }
     bearer = newBearer;
-    pair = paths.getSelectedPair();
+    pair = newPair;
     hasChangedPath = true;
     status = null;
     path.resetPath(nowMillis);
@@ -91,7 +98,7 @@ final class Peer {
     if (status != null) {
       return status.linkKbps();
     }
-    return pair != null && hasChangedPath ? paths.getRemoteKbps() : configuredKbps;
+    return pair != null && hasChangedPath ? paths.getRemoteKbps(pair) : configuredKbps;
   }
 
   /** Returns the part of the peer's downlink that this post may use. */
@@ -113,7 +120,7 @@ final class Peer {
   }
 
   boolean isPathSlow() {
-    return isSlow() || bearer.accessLink.isSlow();
+    return isSlow() || bearer.isSlow();
   }
 
   /** Sends {@code datagram} through {@code intermediateId}, which can be {@link Route#DIRECT}. */
@@ -131,19 +138,14 @@ final class Peer {
 
   /** Sends {@code datagram} on the selected path, and returns its wire bytes. */
   int transmitDirectly(byte[] datagram) {
-    BearerPair selectedPair = paths.getSelectedPair();
-    return selectedPair == null
+    return pair == null
         ? 0
-        : context
-            .bearers()
-            .getBearer(selectedPair.local())
-            .accessLink
-            .transmitDatagram(id, selectedPair.remote(), datagram);
+        : context.bearers().getBearer(pair.local()).transmitDatagram(id, pair.remote(), datagram);
   }
 
   boolean tryTransmitOneWay(byte[] datagram) {
     return pair != null
         && pair.local() == bearer.index
-        && bearer.accessLink.tryTransmitOneWay(id, pair.remote(), datagram);
+        && bearer.tryTransmitOneWay(id, pair.remote(), datagram);
   }
 }

@@ -14,11 +14,9 @@ final class PeerLink {
   /** Queued bytes above which a further message resets the session. */
   static final int MAX_QUEUED_BYTES = 32 * 1024 * 1024;
 
+  private static final long NOT_SUSPENDED = Long.MAX_VALUE;
   private static final long MIN_ANSWER_INTERVAL_MILLIS = 100;
   private static final int MAX_REORDERING_MILLIS = 30;
-
-  /** A peer replaces the session within this time after it first reports a slow link. */
-  private static final int SESSION_RESET_WINDOW_MILLIS = 1_000;
 
   /**
    * How a datagram arrived.
@@ -33,7 +31,7 @@ final class PeerLink {
   final CapacityMeter capacityMeter;
   private final LinkContext context;
   private Session session;
-  private long resetWindowEndMillis = Long.MIN_VALUE;
+  private long resumptionMillis = NOT_SUSPENDED;
   private boolean mustRestart;
   private boolean hasUnreportedReset;
   private long lastHeardMillis;
@@ -71,7 +69,7 @@ final class PeerLink {
 
   /** Applies {@code datagram}. Its effects on the listener wait for {@link #notifyListener}. */
   void applyDatagram(Datagram datagram, Arrival arrival) {
-    if (datagram instanceof BearerProbe probe) {
+    if (datagram instanceof PathProbe probe) {
       applyProbe(probe, arrival);
       return;
     }
@@ -82,11 +80,6 @@ final class PeerLink {
       capacityMeter
           .receiveProbe(probe, arrival.nowMillis)
           .ifPresent(peer.getAccessLink()::restoreRate);
-    }
-    if (datagram instanceof Datagram.PathProbe) {
-      peer.route.recordProbe(arrival.nowMillis);
-    }
-    if (datagram instanceof Datagram.PathProbe || datagram instanceof Datagram.CapacityProbe) {
       return;
     }
     lastHeardMillis = arrival.nowMillis;
@@ -129,29 +122,62 @@ final class PeerLink {
     }
   }
 
-  private void applyProbe(BearerProbe probe, Arrival arrival) {
-    peer.paths.recordProbe(probe, arrival.pair, arrival.activeMillis);
+  private void applyProbe(PathProbe probe, Arrival arrival) {
+    if (peer.paths.recordProbe(probe, arrival.pair, arrival.activeMillis)) {
+      boolean wasSlow = peer.isSlow();
+      followSelectedPath(arrival.nowMillis, arrival.activeMillis);
+      // The peer has discarded this session, whose backlog would fill its slow bearer.
+      if (!wasSlow
+          && peer.isSlow()
+          && peer.identity.isConfirmed()
+          && !Objects.equals(lastArrivalPair, peer.getPair())) {
+        restartSession();
+      }
+    }
+    if (arrival.pair.equals(peer.getPair())) {
+      peer.route.recordProbe(arrival.nowMillis);
+    }
     // A peer that is about to move to another fast path keeps its roles.
-    if (peer.paths.isFast(arrival.pair)
+    if (!arrival.pair.equals(BearerPair.PRIMARY)
+        && peer.paths.getKbps(arrival.pair) >= AccessLink.SLOW_KBPS
         && !peer.detector.isSilent()
         && arrival.nowMillis - lastHeardMillis < TimeBase.VOTE_BOUND_MILLIS) {
       peer.detector.recordHeard(true, arrival.activeMillis);
     }
   }
 
-  /** Moves the session to the selected path. Returns whether that is another one. */
-  boolean followSelectedPath(long nowMillis) {
+  /** Moves the session to the selected path, if that is another one. */
+  void followSelectedPath(long nowMillis, long activeMillis) {
     if (!peer.followSelectedPath(nowMillis)) {
-      return false;
+      return;
     }
     context.counters().pathChanges.add(1);
+    peer.detector.restartExpectation(activeMillis);
     session.outbound.markLost(Long.MAX_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE);
     session.feedback.repeatStatus();
     session.cancelRepairs();
     if (peer.detector.getSharedInterest() != null) {
       session.feedback.requestAcknowledgement(nowMillis);
     }
-    return true;
+  }
+
+  /** Exchanges nothing with the peer until {@code endMillis}, and then starts a new session. */
+  void suspendUntil(long endMillis) {
+    resumptionMillis = endMillis;
+  }
+
+  boolean isSuspended() {
+    return resumptionMillis != NOT_SUSPENDED;
+  }
+
+  void resumeIfDue(long nowMillis, long activeMillis) {
+    if (activeMillis >= resumptionMillis) {
+      resumptionMillis = NOT_SUSPENDED;
+      followSelectedPath(nowMillis, activeMillis);
+      peer.detector.forgetContact();
+      restartSession();
+      session.feedback.requestAcknowledgement(nowMillis);
+    }
   }
 
   /** Applies what a datagram of another session tells about the path. */
@@ -168,7 +194,7 @@ final class PeerLink {
     PeerStatus status = datagram.sections().status();
     return status != null
         && status.linkKbps() < AccessLink.SLOW_KBPS
-        && arrival.nowMillis < resetWindowEndMillis;
+        && (!peer.isSlow() || peer.wasFastAfter(arrival.nowMillis - TimeBase.VOTE_BOUND_MILLIS));
   }
 
   /** Reports a replaced session and delivers completed messages. */
@@ -199,9 +225,6 @@ final class PeerLink {
   }
 
   void runTimers(long nowMillis, long activeMillis) {
-    if (!peer.isSlow()) {
-      resetWindowEndMillis = nowMillis + SESSION_RESET_WINDOW_MILLIS;
-    }
     peer.pacer.refillTokens(nowMillis, peer.getGrantedKbps());
     peer.detector.updateSuspicion(
         session.outbound.hasUnacknowledged(), peer.isPathSlow(), activeMillis);
@@ -303,6 +326,12 @@ final class PeerLink {
     Acknowledgement acknowledgement = datagram.sections().acknowledgement();
     if (acknowledgement != null) {
       session.outbound.applyAcknowledgement(acknowledgement);
+      boolean isDirect =
+          arrival.intermediateId == Route.DIRECT && datagram.flags().hearsPeerDirectly();
+      peer.paths.recordAnswer(
+          arrival.pair,
+          isDirect ? acknowledgement.feedback().holdMillis() : Integer.MAX_VALUE,
+          arrival.activeMillis);
     }
     if (!isNewest) {
       return;
@@ -383,9 +412,12 @@ final class PeerLink {
   private void replaceSession() {
     context.counters().sessionResets.add(1);
     session = new Session(context, peer);
-    resetWindowEndMillis = Long.MIN_VALUE;
+
     peer.path.resetSession();
     peer.clocks.resetSession();
+    if (context.bearers().getCurrent().index > 0) {
+      peer.paths.announceBearer();
+    }
     mustRestart = false;
     hasUnreportedReset = true;
     pendingOffer = null;

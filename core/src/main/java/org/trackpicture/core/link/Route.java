@@ -19,7 +19,6 @@ final class Route {
   private long lastDirectMillis = Long.MIN_VALUE / 2;
   private long lastProbeMillis = Long.MIN_VALUE / 2;
   private long directStartMillis;
-  private boolean isHeardDirectly = true;
 
   Route(Counters.Counter routeChanges) {
     this.routeChanges = routeChanges;
@@ -37,11 +36,6 @@ final class Route {
     return nowMillis - lastDirectMillis <= DIRECT_TIMEOUT_MILLIS;
   }
 
-  /** Returns whether the peer last said that it hears this post without an intermediate. */
-  boolean isHeardDirectly() {
-    return isHeardDirectly;
-  }
-
   /** Probes arrive while the peer is silent if its intermediate has failed. */
   boolean hearsProbes(long nowMillis) {
     return nowMillis - lastProbeMillis <= DIRECT_TIMEOUT_MILLIS;
@@ -49,6 +43,7 @@ final class Route {
 
   void recordProbe(long nowMillis) {
     lastProbeMillis = nowMillis;
+    recordDirectArrival(nowMillis);
   }
 
   void recordDirectArrival(long nowMillis) {
@@ -58,7 +53,7 @@ final class Route {
 
   /** Applies the flags of a datagram that arrived through {@code arrivalId}. */
   void recordFlags(PeerFlags flags, int arrivalId, boolean isNewest, long nowMillis) {
-    isHeardDirectly = isNewest ? flags.hearsPeerDirectly() : isHeardDirectly;
+
     if (flags.hearsPeerDirectly()) {
       if (isNewest) {
         setIntermediate(DIRECT);

@@ -61,7 +61,7 @@ final class Session {
       return 0;
     }
     double rateKbps =
-        Math.min(peer.getGrantedKbps(), peer.getBearer().scheduler.getFairShareKbps());
+        Math.min(peer.getGrantedKbps(), peer.getAccessLink().scheduler.getFairShareKbps());
     double targetBytes =
         Math.max(
             Segment.MAX_PAYLOAD_BYTES,
@@ -75,7 +75,7 @@ final class Session {
 
   /** See {@link Links#getImmediateCapacityBytes}. */
   int getImmediateCapacityBytes(long nowMillis) {
-    double uplinkKbps = peer.getBearer().scheduler.getFairShareKbps();
+    double uplinkKbps = peer.getAccessLink().scheduler.getFairShareKbps();
     double balanceBytes =
         peer.pacer.getBalanceBytes(nowMillis) * Math.min(1, uplinkKbps / peer.getGrantedKbps());
     // A backup cannot continue a stream to which the relay has added a frame after the request.
@@ -193,7 +193,7 @@ final class Session {
         && lastSentMillis > lastRouteProbeMillis
         && nowMillis - lastRouteProbeMillis >= MIN_PROBE_INTERVAL_MILLIS) {
       lastRouteProbeMillis = nowMillis;
-      peer.transmitDatagram(new Datagram.PathProbe(), Route.DIRECT);
+      peer.transmitDatagram(context.bearers().createProbe(false), Route.DIRECT);
     }
   }
 

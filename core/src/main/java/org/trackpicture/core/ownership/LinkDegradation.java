@@ -28,7 +28,6 @@ final class LinkDegradation {
   private final Membership membership;
   private long fastUntilMillis;
   private boolean isResetPending;
-  private long deferralEndMillis = Long.MIN_VALUE;
 
   LinkDegradation(Clock clock, ClusterSettings settings, Links links, Membership membership) {
     this.clock = clock;
@@ -45,9 +44,7 @@ final class LinkDegradation {
     } else if (isResetPending
         && nowMillis - fastUntilMillis >= 2 * TimeBase.REFRESH_INTERVAL_MILLIS) {
       isResetPending = false;
-      if (membership.getPeerIds().stream().filter(this::isFastPeer).count()
-          >= MIN_FAST_PEER_COUNT) {
-        deferralEndMillis = nowMillis + PartnerMonitor.DEFERRAL_MILLIS;
+      if (!hasFailedOver() && hasFastPeers()) {
         resetSessions();
       }
     }
@@ -57,11 +54,22 @@ final class LinkDegradation {
    * Returns whether the partner should propose the epoch after {@code grant}, and not this post.
    */
   boolean defersToPartner(Grant grant) {
-    return clock.getMonotonicMillis() < deferralEndMillis && !isKept(grant);
+    return membership.isDegraded(membership.getLocalPostId())
+        && clock.getMonotonicMillis() - fastUntilMillis < PartnerMonitor.DEFERRAL_MILLIS
+        && hasFastPeers()
+        && !isKept(grant);
   }
 
-  private boolean isFastPeer(int peerId) {
-    return membership.isReachable(peerId) && !membership.isRadio(peerId);
+  private boolean hasFastPeers() {
+    return membership.getPeerIds().stream()
+            .filter(peerId -> membership.isReachable(peerId) && !membership.isRadio(peerId))
+            .count()
+        >= MIN_FAST_PEER_COUNT;
+  }
+
+  /** The link layer replaces every session of a post that has moved to a slow bearer. */
+  private boolean hasFailedOver() {
+    return links.getBearerStatus().current() > 0;
   }
 
   private void resetSessions() {
@@ -77,10 +85,9 @@ final class LinkDegradation {
 
   private boolean isKept(Grant grant) {
     String localName = membership.getRoster().getPost(membership.getLocalPostId()).name();
-    // A failover loses a second of the fast rate on each session, which would delay the picture.
-    boolean isOnPrimary = links.getBearerStatus().current() == 0;
     return grant.owner().postId() == membership.getLocalPostId()
-        && ((isOnPrimary && settings.shardMap().isHomeShard(grant.shard(), localName))
+        && !hasFailedOver()
+        && (settings.shardMap().isHomeShard(grant.shard(), localName)
             || membership.isRadio(grant.standby().postId()));
   }
 }

@@ -256,6 +256,20 @@ class PacingTest {
   }
 
   @Test
+  void fullUplinkPassesAFewShortOneWayMessagesAndNoLongOne() {
+    TestNetwork network = new TestNetwork(7, RADIO, SATELLITE);
+    Node radio = network.getNode(0);
+    network.runFor(5_000, () -> radio.fillCapacity(1));
+    int shortCount = 0;
+    for (int step = 0; step < 100; step++) {
+      network.runFor(40, () -> radio.fillCapacity(1));
+      assertThat(radio.links.trySendOneWayMessage(1, new byte[500])).isFalse();
+      shortCount += radio.links.trySendOneWayMessage(1, new byte[100]) ? 1 : 0;
+    }
+    assertThat(shortCount).isBetween(8, 11);
+  }
+
+  @Test
   void randomLossIsNotCongestion() {
     TestNetwork network = new TestNetwork(6, SATELLITE, RADIO.withLoss(0.2));
     network.monitorAll(Interest.PICTURE);

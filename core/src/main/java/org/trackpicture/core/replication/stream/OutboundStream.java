@@ -304,7 +304,7 @@ final class OutboundStream {
       if (isDeferred) {
         priority = priority.toBulk();
       } else if (isTailOfLostStandby(entry.shard, state, nowMillis)) {
-        priority = Priority.NARROW;
+        priority = priority.isWatched() ? Priority.NARROW : Priority.URGENT;
       } else if (priority == Priority.ROUTINE && isCatchingUp(entry.shard, nowMillis)) {
         priority = Priority.CATCH_UP;
       }

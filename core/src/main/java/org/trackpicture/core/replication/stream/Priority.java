@@ -4,13 +4,11 @@ import java.util.List;
 
 /** The class of an unsent track; see {@link Backlog}. */
 enum Priority {
-  /**
-   * The track matches a filter that fits its fair share of the link, or a takeover has delayed it.
-   */
+  /** The track matches a filter that fits its fair share of the link. */
   NARROW,
   /** The track matches another filter of the subscriber's consoles. */
   WIDE,
-  /** The first state in a catch-up of a track that is hostile or airborne. */
+  /** The first state in a catch-up of a hostile or airborne track, or one after a takeover. */
   URGENT,
   /** The first state in a catch-up of any other track. */
   CATCH_UP,

@@ -4,7 +4,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
@@ -19,19 +18,6 @@ import org.trackpicture.core.replication.channel.AsOfTimes;
  * posts do. In particular, the relay is kept across an outage of this post's own link.
  */
 final class RelaySelector {
-  private enum RelayState {
-    MISSING,
-
-    /** A better post becomes the backup, and then the relay. */
-    ELIGIBLE,
-
-    /** It is draining or catching up. It delivers, so only a backup with a mirror replaces it. */
-    INELIGIBLE,
-
-    /** It is heard, but does not hear this post or has become a radio. */
-    UNUSABLE,
-    SILENT
-  }
 
   private static final int NONE = SourceSelector.NONE;
   private static final long REPLACEMENT_DELAY_MILLIS = 3_000;
@@ -59,7 +45,6 @@ final class RelaySelector {
 
   private final Clock clock;
   private final Counters counters;
-  private final ClusterSettings settings;
   private final Links links;
   private final ClusterView view;
   private final long startMillis;
@@ -74,11 +59,10 @@ final class RelaySelector {
   /** Since when a post that could replace a missing, unusable or silent relay has existed, or 0. */
   private long replaceableSinceMillis;
 
-  RelaySelector(
-      Clock clock, Counters counters, ClusterSettings settings, Links links, ClusterView view) {
+  RelaySelector(Clock clock, Counters counters, Links links, ClusterView view) {
     this.clock = clock;
     this.counters = counters;
-    this.settings = settings;
+
     this.links = links;
     this.view = view;
     startMillis = clock.getMonotonicMillis();
@@ -142,35 +126,22 @@ final class RelaySelector {
       backupId = NONE;
     }
     updateBackup(nowMillis);
-    switch (getRelayState()) {
-      case MISSING -> selectFirstRelay(nowMillis);
-      case ELIGIBLE -> followRanking(hasMirror);
-      case INELIGIBLE -> leaveIneligibleRelay(hasMirror, nowMillis);
-      case UNUSABLE ->
-          replaceRelayIfDue(
-              hasAlternative(),
-              nowMillis,
-              hasRelayLostStream && view.isRadio(relayId) && selectSuccessor() != NONE
-                  ? 0
-                  : REPLACEMENT_DELAY_MILLIS);
-      case SILENT -> leaveSilentRelay();
-    }
-  }
-
-  private RelayState getRelayState() {
     if (relayId == NONE) {
-      return RelayState.MISSING;
-    } else if (isUsable(relayId)) {
-      return view.isEligible(relayId) ? RelayState.ELIGIBLE : RelayState.INELIGIBLE;
+      selectFirstRelay(nowMillis);
+    } else if (!isUsable(relayId)) {
+      leaveUnusableRelay(nowMillis);
+    } else if (view.isEligible(relayId)) {
+      followRanking(hasMirror);
+    } else {
+      leaveIneligibleRelay(hasMirror, nowMillis);
     }
-    return links.isHeard(relayId) ? RelayState.UNUSABLE : RelayState.SILENT;
   }
 
   private void selectFirstRelay(long nowMillis) {
     boolean isViewComplete =
         view.isEligible(view.getLocalPostId())
             || view.getRelayRanking().size()
-                == getMembers().filter(postId -> !view.isRadio(postId)).count();
+                == getPeerIds().filter(postId -> !view.isRadio(postId)).count();
     replaceRelayIfDue(
         selectSuccessor() != NONE, nowMillis, isViewComplete ? 0 : FIRST_CHOICE_TIMEOUT_MILLIS);
   }
@@ -192,6 +163,7 @@ final class RelaySelector {
     }
   }
 
+  /** One that is draining or catching up still delivers, so only a mirror replaces it. */
   private void leaveIneligibleRelay(IntPredicate hasMirror, long nowMillis) {
     replaceableSinceMillis = 0;
     boolean isViewCurrent = nowMillis - ownOutageMillis >= VIEW_RECOVERY_MILLIS;
@@ -204,26 +176,26 @@ final class RelaySelector {
   }
 
   private long findLastContactMillis() {
-    return getMembers()
-        .filter(postId -> postId != view.getLocalPostId())
-        .mapToLong(links::getLastHeardMillis)
-        .max()
-        .orElse(0);
+    return getPeerIds().mapToLong(links::getLastHeardMillis).max().orElse(0);
   }
 
-  /** Only contact with other posts shows that the silence is not that of this post's link. */
-  private void leaveSilentRelay() {
+  private void leaveUnusableRelay(long nowMillis) {
+    // Radios that hear each other can do without a relay.
+    boolean hasAlternative =
+        selectSuccessor() != NONE || getPeerIds().filter(view::isRadio).anyMatch(view::isReachable);
+    if (links.isHeard(relayId)) {
+      // It does not hear this post, or has become a radio.
+      boolean hasEnded = hasRelayLostStream && view.isRadio(relayId) && selectSuccessor() != NONE;
+      replaceRelayIfDue(hasAlternative, nowMillis, hasEnded ? 0 : REPLACEMENT_DELAY_MILLIS);
+      return;
+    }
+    // Only contact with other posts shows that the silence is not that of this post's link.
     long contactMillis = findLastContactMillis();
     replaceRelayIfDue(
-        contactMillis - links.getLastHeardMillis(relayId) >= SILENT_RELAY_CONTACT_MILLIS
-            && hasAlternative(),
+        hasAlternative
+            && contactMillis - links.getLastHeardMillis(relayId) >= SILENT_RELAY_CONTACT_MILLIS,
         contactMillis,
         SILENT_RELAY_CONTACT_MILLIS);
-  }
-
-  /** Radios that hear each other can do without a relay. */
-  private boolean hasAlternative() {
-    return selectSuccessor() != NONE || hearsOtherRadio();
   }
 
   /** Changes the relay once it has been replaceable for {@code delayMillis}. */
@@ -256,7 +228,7 @@ final class RelaySelector {
   }
 
   private boolean isColdStart() {
-    int[] otherIds = getMembers().filter(postId -> postId != relayId && isUsable(postId)).toArray();
+    int[] otherIds = getPeerIds().filter(postId -> postId != relayId && isUsable(postId)).toArray();
     return (!view.isEligible(view.getLocalPostId())
             || clock.getMonotonicMillis() - startMillis < COLD_START_MILLIS)
         && 2 * IntStream.of(otherIds).filter(view::isEligible).count() < otherIds.length;
@@ -267,18 +239,21 @@ final class RelaySelector {
       counters.incrementCounter("picture_relay_changes");
     }
 
-    boolean hasJustDegraded =
-        relayId == NONE && postId != NONE && view.isDegraded(view.getLocalPostId());
     nextRankingMillis =
         postId == NONE
             ? Long.MIN_VALUE
             : clock.getMonotonicMillis()
-                + (hasJustDegraded ? VIEW_RECOVERY_MILLIS : 2 * TimeBase.REFRESH_INTERVAL_MILLIS);
+                + (hasJustDegraded() ? VIEW_RECOVERY_MILLIS : 2 * TimeBase.REFRESH_INTERVAL_MILLIS);
+    links.resumeSession(postId);
     relayId = postId;
     backupId = NONE;
     backupDueMillis = nextRankingMillis;
     hasRelayLostStream = false;
     replaceableSinceMillis = 0;
+  }
+
+  private boolean hasJustDegraded() {
+    return relayId == NONE && view.isDegraded(view.getLocalPostId());
   }
 
   private boolean isAvailable(int postId) {
@@ -289,17 +264,9 @@ final class RelaySelector {
     return !view.isRadio(postId) && view.isReachable(postId) && !links.isSuspected(postId);
   }
 
-  private boolean hearsOtherRadio() {
-    return getMembers()
-        .anyMatch(
-            postId ->
-                postId != view.getLocalPostId()
-                    && view.isRadio(postId)
-                    && view.isReachable(postId));
-  }
-
-  private IntStream getMembers() {
-    return IntStream.range(0, view.getRoster().posts().size()).filter(view.getRoster()::isMember);
+  private IntStream getPeerIds() {
+    return IntStream.range(0, view.getRoster().posts().size())
+        .filter(postId -> postId != view.getLocalPostId() && view.getRoster().isMember(postId));
   }
 
   private int selectEligibleSuccessor() {
@@ -314,27 +281,12 @@ final class RelaySelector {
     boolean isStarting = relayId == NONE && !view.isEligible(view.getLocalPostId());
     return view.getRelayRanking().stream()
         .filter(postId -> postId != relayId && isUsable(postId) && isCandidate.test(postId))
+        // The fault that has degraded this post's link can have cut off any post that it misses.
+        .filter(postId -> !hasJustDegraded() || links.isHeard(postId))
         .min(
             Comparator.<Integer, Boolean>comparing(
                     postId -> !isStarting && !view.isEligible(postId))
-                .thenComparing(postId -> postId != backupId)
-                .thenComparing(postId -> relayId == NONE && isKeptAfterRateDrop(postId)))
+                .thenComparing(postId -> postId != backupId))
         .orElse(NONE);
-  }
-
-  /** The backlog of such a session would delay a new stream. */
-  private boolean isKeptAfterRateDrop(int postId) {
-    int localId = view.getLocalPostId();
-    String localName = view.getRoster().getPost(localId).name();
-    return view.isDegraded(localId)
-        && links.getBearerStatus().current() == 0
-        && IntStream.range(0, settings.getShardCount())
-            .filter(shard -> settings.shardMap().isHomeShard(shard, localName))
-            .mapToObj(view::getGrant)
-            .anyMatch(
-                grant ->
-                    grant != null
-                        && grant.owner().postId() == localId
-                        && grant.standby().postId() == postId);
   }
 }

@@ -80,7 +80,7 @@ public final class StreamFactory {
   }
 
   RelaySelector createRelaySelector() {
-    return new RelaySelector(clock, counters, settings, links, view);
+    return new RelaySelector(clock, counters, links, view);
   }
 
   SourceSelector createSourceSelector() {
