@@ -84,6 +84,7 @@ class ArchitectureTest {
             CORE,
             "",
             "java.lang",
+            "java.lang.annotation",
             "java.lang.invoke",
             "java.math",
             "java.nio",
