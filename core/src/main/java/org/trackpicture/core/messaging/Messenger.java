@@ -1,5 +1,6 @@
 package org.trackpicture.core.messaging;
 
+import org.trackpicture.core.host.Network;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -17,7 +18,7 @@ import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 import org.trackpicture.core.wire.RecordCodec;
 
-/** Sends and dispatches typed messages. Messages to one peer share a link message per flush. */
+/** Sends and dispatches typed messages. Small messages to one peer share a link message. */
 public final class Messenger {
   /** Handles one decoded message. */
   public interface Handler<T> {
@@ -109,6 +110,9 @@ public final class Messenger {
               unused -> new Outbox(receiverId, channel));
       if (outbox.buffer.getLength() == 0) {
         nonEmptyOutboxes.add(outbox);
+      } else if (outbox.buffer.getLength() >= Network.MAX_DATAGRAM_BYTES) {
+        // The receiver gets a link message only as a whole, which would delay the start of a burst.
+        sendOutbox(outbox);
       }
       buffer = outbox.buffer;
     }
@@ -153,10 +157,12 @@ public final class Messenger {
   }
 
   public void flushMessages() {
-    for (Outbox outbox : nonEmptyOutboxes) {
-      links.sendMessage(outbox.peerId, outbox.channel, outbox.buffer.toByteArray());
-      outbox.buffer = new ByteWriter();
-    }
+    nonEmptyOutboxes.forEach(this::sendOutbox);
     nonEmptyOutboxes.clear();
+  }
+
+  private void sendOutbox(Outbox outbox) {
+    links.sendMessage(outbox.peerId, outbox.channel, outbox.buffer.toByteArray());
+    outbox.buffer = new ByteWriter();
   }
 }
