@@ -8,7 +8,7 @@
 **Cause.** The alarm used one wording for a lost member and for one that had restarted. The shards stopped because the
 handoffs had made the last two posts the pair of every shard, and 0.2.0 records no clean stop.
 
-**Fix.** The alarm tells the two apart. The stop itself is [an open bug](bug-upgrade-without-partner.md): without the
+**Fix.** The alarm tells the two apart. The stop itself is [a documented limit](bug-upgrade-without-partner.md): without the
 record, the disk equals an old copy, and trusting it can lose saved updates. The upgrade steps now state this.
 
 **Test.** `AlarmMonitorTest.reachableMemberOfAStoppedShardIsNotCalledUnreachable`.

@@ -1,4 +1,4 @@
-# Shards stop if a post stays down during the upgrade (open)
+# Shards stop if a post stays down during the upgrade (a documented limit)
 
 **Found by** the independent test of the operator's tools.
 
@@ -15,4 +15,8 @@ other posts' replicas are no proof, because the last two posts keep saving after
 
 **Remedy.** Start the missing post, or run `force-recover`, which loses nothing if the other member's disk is current.
 
-**Test.** `RestartWithoutPartnerTest.disksOfEarlierReleaseResumeShard`, expected to fail.
+**Why it is no longer a known issue.** The expected failure required a post to resume from a disk that it cannot tell from an old copy, while
+`copyFromBeforeCleanStopDoesNotResumeShard` forbids that for the same input. No code can pass both, and the second protects saved updates. The
+behaviour has not changed. The guarantees and the changelog state it.
+
+**Test.** `RestartWithoutPartnerTest.diskOfEarlierReleaseResumesShardOnCommandWithoutLoss` requires that the shard waits, and that the remedy loses nothing.

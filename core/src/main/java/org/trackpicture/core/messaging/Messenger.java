@@ -1,6 +1,5 @@
 package org.trackpicture.core.messaging;
 
-import org.trackpicture.core.host.Network;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.wire.ByteReader;

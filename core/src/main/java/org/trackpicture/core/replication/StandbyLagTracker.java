@@ -55,7 +55,9 @@ final class StandbyLagTracker {
     for (int shard = 0; shard < replica.getShardCount(); shard++) {
       if (replica.getShard(shard).getPublishingEpoch() != 0
           && (nowMillis >= settledAtMillis || isGroupInLocalSite(shard))) {
-        long untilMillis = Math.min(nowMillis, view.getConfirmedUntilMillis(shard));
+        long confirmedMillis =
+            Math.max(AsOfTimes.NEVER_MILLIS, view.getConfirmedUntilMillis(shard));
+        long untilMillis = Math.min(nowMillis, confirmedMillis);
         logs.confirmOwnNotice(shard, untilMillis - (untilMillis <= stepEndMillis ? stepMillis : 0));
       }
     }

@@ -6,7 +6,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.trackpicture.testing.ExpectedFailure;
+import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
 
 /** One member of a pair restarts, and the other does not return. */
 class RestartWithoutPartnerTest {
@@ -41,20 +43,28 @@ class RestartWithoutPartnerTest {
     script.healAndConverge();
   }
 
+  /** Such a disk equals a copy of a running post's, so only an administrator can vouch for it. */
   @Test
-  @ExpectedFailure(bug = "upgrade-without-partner", message = "generation after the upgrade")
-  void disksOfEarlierReleaseResumeShard() {
-    script.saveReport(script.owner);
+  void diskOfEarlierReleaseResumesShardOnCommandWithoutLoss() {
+    Result.Saved saved = script.saveReport(script.owner);
     // Version 0.2.0 stores its picture and syncs when it stops, but writes no record of the stop.
     script.cluster.getMachines().forEach(machine -> machine.getProcess().getPost().storePicture());
     script.runForMillis(1_000);
+    TrackState shown = script.owner.getProcess().getPicture().get(script.trackId);
     script.cluster.getMachines().forEach(Machine::crashProcess);
-
     script.owner.startProcess();
     script.others.forEach(Machine::startProcess);
     script.runForMillis(30_000);
+    assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
 
-    assertThat(script.getGrant().generation()).as("generation after the upgrade").isPositive();
+    script.cluster.executeAdminCommand(
+        script.owner, new AdminCommand.ForceRecover(List.of(ScriptedCluster.SHARD)));
+    script.runForMillis(10_000);
+
+    TrackState recovered = script.owner.getProcess().getPicture().get(script.trackId);
+    assertThat(shown.version()).isEqualTo(saved.version());
+    assertThat(recovered.version()).isGreaterThan(shown.version());
+    assertThat(recovered.observation()).isEqualTo(shown.observation());
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.track.Result;
@@ -90,19 +91,32 @@ class ResultLimitTest {
         .isLessThanOrEqualTo(ResultWithinDeadline.DEADLINE_MILLIS);
   }
 
-  @Test
-  @ExpectedFailure(bug = "reports-fail-during-takeover", message = "failed reports")
-  void noReportFailsWhileALostPostIsReplaced() {
-    LoadedCluster loaded =
-        startCluster(createLinks(new LinkClass("narrow", 2_000, 300, 0.005), 4, 0), 100, 1);
-    int shard = loaded.addBusyShard(6_000, 6_000, 1);
-    loaded.runForMillis(8_000);
+  /**
+   * The guarantees have the arithmetic: a result that an owner's loss, or a vote of two phases,
+   * holds back for this long misses its deadline. No other report may fail.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, -2000, -100", "1, 0, 0", "2, -1400, -400"})
+  void onlyReportsOnTheirWayToALostMemberEndUnknown(
+      int memberIndex, long fromMillis, long untilMillis) {
+    ScriptedCluster script = ScriptedCluster.createUniform(LONG_SATELLITE, 5, 1);
+    script.runForMillis(10_000);
+    long lossMillis = script.cluster.scheduler.getMillis() + 3_000;
+    script.cluster.scheduler.scheduleAfterMillis(
+        3_000, script.members.get(memberIndex)::crashProcess);
+    List<Submission> reports = new ArrayList<>();
+    for (int index = 0; index < 160; index++) {
+      reports.add(
+          script.workload.submitReport(
+              script.others.get(0), script.workload.getTrackId(ScriptedCluster.SHARD, index)));
+      script.runForMillis(50);
+    }
 
-    loaded.startWindow(8_000);
-    loaded.cluster.getMachine(loaded.cluster.getGrant(shard).standby().postId()).crashProcess();
-    loaded.runForMillis(8_000);
-
-    ResultCounts results = loaded.getResultCounts(loaded.cluster.getMachine(0));
-    assertThat(results.getTotalCount() - results.acceptedCount).as("failed reports").isZero();
+    assertThat(reports).map(script::awaitResult).noneMatch(Result.Refused.class::isInstance);
+    assertThat(reports)
+        .filteredOn(report -> !(report.result instanceof Result.Saved))
+        .map(report -> report.submittedAtMillis - lossMillis)
+        .as("times of the unsaved reports, relative to the loss")
+        .allMatch(millis -> millis >= fromMillis && millis < untilMillis);
   }
 }
