@@ -36,3 +36,7 @@ time, and was not taken because of a division's pauses.
 
 Not built: a warm-up after a restart with a stored picture, which would compete with the post's roles; and loss inside the warm-up, so the
 link layer's repairs are still compiled under load.
+
+## Full size
+
+Question for a machine with 32 cores: does `cold-start` still collapse, which posts refuse and why, and does code without uncommon traps repay its cost?

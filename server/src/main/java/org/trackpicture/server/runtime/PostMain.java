@@ -46,14 +46,10 @@ public final class PostMain {
     // A post that is still starting holds no role, so it can end at once.
     Runtime.getRuntime().addShutdownHook(new Thread(PostMain::stopGracefully, "shutdown"));
     CompilerPriority.lowerPriority();
-    // It runs until the process ends.
-    PeriodicTask unused =
-        new PeriodicTask(
-            "processor-affinity",
-            ProcessorAffinity.INTERVAL_MILLIS,
-            new ProcessorAffinity()::checkQuota);
     try {
       PostConfig config = PostConfig.loadFile(configFile);
+      // It runs until the process ends.
+      PeriodicTask unused = new PeriodicTask("processor-affinity", ProcessorAffinity.INTERVAL_MILLIS, new ProcessorAffinity(config.postId())::checkQuota);
       RUNNING_SERVER.set(PostServer.startServer(config, null));
       notifyServiceManager();
       for (Optional<ProcessHistory> history = awaitHalt();

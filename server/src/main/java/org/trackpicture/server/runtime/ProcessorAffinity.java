@@ -41,6 +41,7 @@ final class ProcessorAffinity {
 
   private record Ticks(long idleCount, long totalCount) {}
 
+  private final int postId;
   private final Path root;
   private final Setter setter;
   private final RandomGenerator random;
@@ -52,11 +53,13 @@ final class ProcessorAffinity {
   private int processor;
   private boolean hasFailed;
 
-  ProcessorAffinity() {
-    this(Path.of("/"), ProcessorAffinity::runTaskset, new SplittableRandom());
+  /** {@code postId} selects the first processor, so that posts on one machine get different ones. */
+  ProcessorAffinity(int postId) {
+    this(postId, Path.of("/"), ProcessorAffinity::runTaskset, new SplittableRandom());
   }
 
-  ProcessorAffinity(Path root, Setter setter, RandomGenerator random) {
+  ProcessorAffinity(int postId, Path root, Setter setter, RandomGenerator random) {
+    this.postId = postId;
     this.root = root;
     this.setter = setter;
     this.random = random;
@@ -79,7 +82,8 @@ final class ProcessorAffinity {
   private void applyQuota(double cores) throws IOException {
     if (originalList == null && cores < 1) {
       String allowedList = readAllowedList();
-      moveToAny(parseList(allowedList));
+      List<Integer> allowed = parseList(allowedList);
+      moveToAny(List.of(allowed.get(postId % allowed.size())));
       originalList = allowedList;
     } else if (originalList != null && cores < 1) {
       leaveFullProcessor(parseList(originalList), cores);
@@ -96,7 +100,7 @@ final class ProcessorAffinity {
     if (idleShares.getOrDefault(processor, 1.0) < MIN_IDLE_SHARE && random.nextBoolean()) {
       moveToAny(
           allowed.stream()
-              .filter(other -> idleShares.getOrDefault(other, 0.0) > (1 + cores) / 2)
+              .filter(other -> idleShares.getOrDefault(other, 0.0) > Math.min(cores + MIN_IDLE_SHARE, 1 - MIN_IDLE_SHARE))
               .toList());
     }
   }

@@ -30,7 +30,7 @@ class ProcessorAffinityTest {
     writeFile("proc/self/status", "Name:\tjava\nCpus_allowed_list:\t1-2\n");
     writeFile("proc/stat", "");
     writeFile("sys/fs/cgroup/slice/post.service/cpu.max", "max 100000\n");
-    affinity = new ProcessorAffinity(root, appliedLists::add, new SplittableRandom(1));
+    affinity = new ProcessorAffinity(2, root, appliedLists::add, new SplittableRandom(1));
   }
 
   /** Processor 0 is always idle, but not allowed. */
@@ -70,7 +70,7 @@ class ProcessorAffinityTest {
 
     writeFile(QUOTA_FILE, "50000 100000\n");
     runChecks(1, -1);
-    assertThat(appliedLists).singleElement().isIn("1", "2");
+    assertThat(appliedLists).containsExactly("1");
 
     writeFile(QUOTA_FILE, "max 100000\n");
     runChecks(21, -1);
@@ -80,11 +80,9 @@ class ProcessorAffinityTest {
   @Test
   void processLeavesAFullProcessorForAnAllowedIdleOne() throws IOException {
     writeFile(QUOTA_FILE, "50000 100000\n");
-    affinity.checkQuota();
-    int first = Integer.parseInt(appliedLists.get(0));
 
-    runChecks(1, first);
+    runChecks(1, 1);
 
-    assertThat(appliedLists).containsExactly("" + first, "" + (3 - first));
+    assertThat(appliedLists).containsExactly("1", "2");
   }
 }
