@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.trackpicture.server.task.TaskErrors;
+import org.trackpicture.server.task.ThreadPriorities;
 
 /**
  * One event loop's latest time before which every ready socket has been served. Data that the loop
@@ -21,9 +22,6 @@ import org.trackpicture.server.task.TaskErrors;
 final class ArrivalWatermark implements SelectStrategy {
   /** An idle loop wakes at this interval, which bounds how early the watermark is. */
   private static final long TICK_MILLIS = 20;
-
-  /** Between the protocol thread and a warm-up; see post-jvm.options. */
-  private static final int THREAD_PRIORITY = Thread.MIN_PRIORITY + 1;
 
   /** A selector returns a limited number of keys per poll, so this many may not be all. */
   private static final int MAX_COMPLETE_POLL_COUNT = 128;
@@ -53,7 +51,7 @@ final class ArrivalWatermark implements SelectStrategy {
     EventLoopGroup eventLoops =
         new MultiThreadIoEventLoopGroup(
             loopCount,
-            new DefaultThreadFactory("http", true, THREAD_PRIORITY),
+            new DefaultThreadFactory("http", true, ThreadPriorities.HTTP),
             NioIoHandler.newFactory(
                 SelectorProvider.provider(),
                 () -> {

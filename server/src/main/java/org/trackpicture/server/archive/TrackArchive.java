@@ -16,6 +16,7 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.PictureRecorder;
 import org.trackpicture.server.task.TaskErrors;
+import org.trackpicture.server.task.ThreadPriorities;
 
 /**
  * A post's track history: the versions that it has shown. All disk access is on a thread of its own
@@ -40,7 +41,8 @@ public final class TrackArchive implements AutoCloseable {
   private final SegmentStore store;
   private final RecordingQueue queue = new RecordingQueue();
   private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("track-archive", true));
+      Executors.newSingleThreadScheduledExecutor(
+          new DefaultThreadFactory("track-archive", true, ThreadPriorities.HISTORY));
   private CompletableFuture<Void> flush = CompletableFuture.completedFuture(null);
   private ChunkEncoder encoder;
   private int retryCountdown;

@@ -2,92 +2,73 @@ package org.trackpicture.server.runtime;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.trackpicture.core.ingress.Ingress;
 
 /**
- * Limits the requests that await a result while results are late. A request that misses its
- * deadline costs as much as a saved one and is then retried, whereas a refusal costs almost
- * nothing. By Little's law, results take {@link #TARGET_LATENCY_MILLIS} if as many requests are
- * pending as were answered in that time. Only the protocol thread uses it.
+ * Limits the requests that await a result while many miss their deadline. Such a request costs as
+ * much as a saved one and is then retried, whereas a refusal costs almost nothing. By Little's law,
+ * results take {@link #TARGET_LATENCY_MILLIS} if as many requests are pending as were answered in
+ * that time. Only the protocol thread uses it. journal/overload.md has the measurements.
  */
 final class AdmissionWindow {
   private static final long TARGET_LATENCY_MILLIS = 2_500;
-  private static final long MAX_TIMELY_LATENCY_MILLIS = 3_300;
 
-  /** A later answer is the ingress's timeout, which shows no capacity. */
-  private static final long MAX_ANSWER_LATENCY_MILLIS = Ingress.TIMEOUT_MILLIS - 200;
+  /** A submission waits for its slowest shard, which must not limit the requests to the others. */
+  private static final double MAX_USUAL_UNKNOWN_SHARE = 0.25;
 
-  private static final long MAX_ANSWER_WEIGHT = 4;
+  private static final double MAX_ANSWER_WEIGHT = 4;
 
   /** A short delay, such as a collection's, must not close the window. */
   private static final double HALF_LIFE_MILLIS = 2_000;
 
-  /** The limit outlasts the late results, because it is what ends them. */
+  /** The limit outlasts the unknown results, because it is what ends them. */
   private static final long LIMIT_DURATION_MILLIS = 5_000;
 
   private static final int MIN_WINDOW_REQUEST_COUNT = 200;
 
-  /** Requests that were admitted together. */
-  static final class Ticket {
-    private final int requestCount;
-    private final long admittedAtMillis;
-    private boolean isAnswered;
+  private record Answer(int requestCount, int unknownCount, int weight, long atMillis) {}
 
-    private Ticket(int requestCount, long admittedAtMillis) {
-      this.requestCount = requestCount;
-      this.admittedAtMillis = admittedAtMillis;
-    }
-  }
+  /** Those of the last {@link #TARGET_LATENCY_MILLIS}. The next three fields are their sums. */
+  private final Deque<Answer> answers = new ArrayDeque<>();
 
-  private record Answer(int weight, long atMillis) {}
-
-  private final Deque<Ticket> tickets = new ArrayDeque<>();
-  private final Deque<Answer> timelyAnswers = new ArrayDeque<>();
+  private int answeredCount;
+  private int unknownCount;
+  private int weight;
   private int pendingRequestCount;
-  private int timelyWeight;
   private double windowSize;
   private long updatedAtMillis;
   private long limitEndMillis;
 
-  Ticket admitRequests(int requestCount, long nowMillis) {
-    Ticket ticket = new Ticket(requestCount, nowMillis);
-    tickets.add(ticket);
+  void admitRequests(int requestCount) {
     pendingRequestCount += requestCount;
-    return ticket;
   }
 
-  void recordAnswer(Ticket ticket, long nowMillis) {
-    ticket.isAnswered = true;
-    pendingRequestCount -= ticket.requestCount;
-    long latencyMillis = nowMillis - ticket.admittedAtMillis;
-    if (latencyMillis < MAX_ANSWER_LATENCY_MILLIS) {
-      // Fast answers count more, so that the window reopens within seconds.
-      int weight =
-          (int)
-              (ticket.requestCount
-                  * Math.min(MAX_ANSWER_WEIGHT, (double) TARGET_LATENCY_MILLIS / latencyMillis));
-      timelyAnswers.add(new Answer(weight, nowMillis));
-      timelyWeight += weight;
-    }
+  void recordAnswer(int requestCount, int newUnknownCount, long latencyMillis, long nowMillis) {
+    pendingRequestCount -= requestCount;
+    double ratio = (double) TARGET_LATENCY_MILLIS / latencyMillis;
+    // Fast answers count more, so that the window reopens within seconds. A slow shard's latency
+    // says nothing about the capacity, so such an answer counts for the time that it was pending.
+    double weightPerResult =
+        newUnknownCount > 0 && newUnknownCount <= MAX_USUAL_UNKNOWN_SHARE * requestCount
+            ? 1 / ratio
+            : ratio;
+    int newWeight =
+        (int) ((requestCount - newUnknownCount) * Math.min(MAX_ANSWER_WEIGHT, weightPerResult));
+    Answer answer = new Answer(requestCount, newUnknownCount, newWeight, nowMillis);
+    answers.add(answer);
+    addToSums(answer, 1);
   }
 
-  /** Returns how many more requests fit, or {@link Integer#MAX_VALUE} while results are timely. */
+  /** Returns how many more requests fit, or {@link Integer#MAX_VALUE} if there is no limit. */
   int computeFreeCount(long nowMillis) {
-    while (!tickets.isEmpty() && tickets.getFirst().isAnswered) {
-      tickets.removeFirst();
+    while (!answers.isEmpty()
+        && nowMillis - answers.getFirst().atMillis() > TARGET_LATENCY_MILLIS) {
+      addToSums(answers.removeFirst(), -1);
     }
-    while (!timelyAnswers.isEmpty()
-        && nowMillis - timelyAnswers.getFirst().atMillis() > TARGET_LATENCY_MILLIS) {
-      timelyWeight -= timelyAnswers.removeFirst().weight();
-    }
-    if (!tickets.isEmpty()
-        && nowMillis - tickets.getFirst().admittedAtMillis > MAX_TIMELY_LATENCY_MILLIS) {
+    if (unknownCount > MAX_USUAL_UNKNOWN_SHARE * answeredCount) {
       limitEndMillis = nowMillis + LIMIT_DURATION_MILLIS;
     }
-    windowSize =
-        Math.max(
-            timelyWeight,
-            windowSize * Math.pow(0.5, (nowMillis - updatedAtMillis) / HALF_LIFE_MILLIS));
+    windowSize *= Math.pow(0.5, (nowMillis - updatedAtMillis) / HALF_LIFE_MILLIS);
+    windowSize = Math.max(windowSize, weight);
     updatedAtMillis = nowMillis;
     if (nowMillis >= limitEndMillis) {
       windowSize = Math.max(windowSize, pendingRequestCount);
@@ -99,5 +80,11 @@ final class AdmissionWindow {
       limitEndMillis = nowMillis + LIMIT_DURATION_MILLIS;
     }
     return Math.max(0, freeCount);
+  }
+
+  private void addToSums(Answer answer, int sign) {
+    answeredCount += sign * answer.requestCount();
+    unknownCount += sign * answer.unknownCount();
+    weight += sign * answer.weight();
   }
 }

@@ -49,7 +49,11 @@ public final class PostMain {
     try {
       PostConfig config = PostConfig.loadFile(configFile);
       // It runs until the process ends.
-      PeriodicTask unused = new PeriodicTask("processor-affinity", ProcessorAffinity.INTERVAL_MILLIS, new ProcessorAffinity(config.postId())::checkQuota);
+      PeriodicTask unused =
+          new PeriodicTask(
+              "processor-affinity",
+              ProcessorAffinity.INTERVAL_MILLIS,
+              new ProcessorAffinity(config.postId())::checkQuota);
       RUNNING_SERVER.set(PostServer.startServer(config, null));
       notifyServiceManager();
       for (Optional<ProcessHistory> history = awaitHalt();

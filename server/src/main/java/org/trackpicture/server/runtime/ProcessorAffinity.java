@@ -53,7 +53,9 @@ final class ProcessorAffinity {
   private int processor;
   private boolean hasFailed;
 
-  /** {@code postId} selects the first processor, so that posts on one machine get different ones. */
+  /**
+   * {@code postId} selects the first processor, so that posts on one machine get different ones.
+   */
   ProcessorAffinity(int postId) {
     this(postId, Path.of("/"), ProcessorAffinity::runTaskset, new SplittableRandom());
   }
@@ -100,7 +102,10 @@ final class ProcessorAffinity {
     if (idleShares.getOrDefault(processor, 1.0) < MIN_IDLE_SHARE && random.nextBoolean()) {
       moveToAny(
           allowed.stream()
-              .filter(other -> idleShares.getOrDefault(other, 0.0) > Math.min(cores + MIN_IDLE_SHARE, 1 - MIN_IDLE_SHARE))
+              .filter(
+                  other ->
+                      idleShares.getOrDefault(other, 0.0)
+                          > Math.min(cores + MIN_IDLE_SHARE, 1 - MIN_IDLE_SHARE))
               .toList());
     }
   }

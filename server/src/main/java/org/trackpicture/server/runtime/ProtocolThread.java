@@ -354,16 +354,25 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
             : Math.min(MAX_REQUESTS_PER_ITERATION, isLimited ? freeCount : Integer.MAX_VALUE),
         isLimited ? MAX_LIMITED_DELAY_MILLIS : SubmissionQueue.MAX_TOTAL_DELAY_MILLIS,
         (clientId, elapsedMillis, requests, onResults) -> {
-          AdmissionWindow.Ticket ticket = window.admitRequests(requests.size(), nowMillis);
+          window.admitRequests(requests.size());
           post.submitRequests(
               clientId,
               elapsedMillis,
               requests,
               results -> {
-                window.recordAnswer(ticket, devices.clock().getMonotonicMillis());
+                recordAnswer(results, nowMillis);
                 onResults.accept(results);
               });
         });
+  }
+
+  private void recordAnswer(List<Result> results, long admittedAtMillis) {
+    int unknownCount = 0;
+    for (Result result : results) {
+      unknownCount += result instanceof Result.Unknown ? 1 : 0;
+    }
+    long nowMillis = devices.clock().getMonotonicMillis();
+    window.recordAnswer(results.size(), unknownCount, nowMillis - admittedAtMillis, nowMillis);
   }
 
   private void applyControlInputs() {
@@ -391,6 +400,9 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     nextStatusMillis = nowMillis + STATUS_INTERVAL_MILLIS;
     clusterTimeOffsetMillis = post.getClusterTimeMillis() - nowMillis;
     holdsRole = post.holdsRole();
+    if (isUnderPressure()) {
+      devices.storage().deferCheckpoint();
+    }
     PostStatus core = post.getStatus();
     if (devices.transport().isRetiredByPeer()) {
       core = core.asCutOff();

@@ -24,7 +24,7 @@ import org.trackpicture.core.track.Result;
  */
 final class SubmissionQueue {
   /** The remainder of a submission is refused after this long without progress. */
-  private static final long MAX_QUEUE_DELAY_MILLIS = 1_000;
+  private static final long MAX_QUEUE_DELAY_MILLIS = 2_000;
 
   /** Leaves the post a second to answer the last part of a large submission. */
   static final long MAX_TOTAL_DELAY_MILLIS = 3_500;

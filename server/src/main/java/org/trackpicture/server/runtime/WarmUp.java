@@ -11,6 +11,7 @@ import org.agrona.IoUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.server.task.ThreadPriorities;
 
 /**
  * Makes the JVM load and compile the hot paths of a post with an empty picture, which would
@@ -43,7 +44,7 @@ final class WarmUp implements AutoCloseable {
 
     private Threads() {
       super("warm-up");
-      setMaxPriority(Thread.MIN_PRIORITY);
+      setMaxPriority(ThreadPriorities.WARM_UP);
     }
 
     @Override

@@ -215,6 +215,11 @@ public final class FileStorage implements Storage, Closeable {
     queue.addCheckpoint(records);
   }
 
+  /** Postpones a checkpoint that is due only by its interval. */
+  public void deferCheckpoint() {
+    queue.deferCheckpoint();
+  }
+
   /** Returns the sequence number up to which every record is durable. */
   public long getSyncedSequence() {
     return syncedSequence;

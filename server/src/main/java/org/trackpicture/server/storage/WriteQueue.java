@@ -20,6 +20,7 @@ final class WriteQueue {
   private static final long CHECKPOINT_INTERVAL_MILLIS = 30_000;
   // Keeps posts that started together from writing their checkpoints together.
   private static final long CHECKPOINT_JITTER_MILLIS = 5_000;
+  private static final long MAX_DEFERRAL_MILLIS = 2 * CHECKPOINT_INTERVAL_MILLIS;
   private static final long MIN_LOG_BYTES_PER_CHECKPOINT = 16L << 20;
   private static final long REWRITE_RETRY_MILLIS = 1_000;
   private static final long STALL_MILLIS = 1_000;
@@ -44,6 +45,7 @@ final class WriteQueue {
   private long bytesSinceCheckpoint;
   private long checkpointThresholdBytes = MIN_LOG_BYTES_PER_CHECKPOINT;
   private long checkpointDueMillis;
+  private long latestDueMillis;
   private long taskStartMillis = Long.MAX_VALUE;
   private int activeCheckpointCount;
   private boolean discarding;
@@ -84,6 +86,16 @@ final class WriteQueue {
     return discarding
         ? intervalElapsed && tasks.isEmpty()
         : intervalElapsed || bytesSinceCheckpoint >= checkpointThresholdBytes;
+  }
+
+  /** A checkpoint that is already due has begun, and a rewrite must not wait. */
+  synchronized void deferCheckpoint() {
+    long nowMillis = clock.getMonotonicMillis();
+    if (!discarding && nowMillis < checkpointDueMillis) {
+      checkpointDueMillis =
+          Math.max(
+              checkpointDueMillis, Math.min(nowMillis + CHECKPOINT_JITTER_MILLIS, latestDueMillis));
+    }
   }
 
   synchronized void addCheckpoint(List<Supplier<byte[]>> records) {
@@ -155,5 +167,6 @@ final class WriteQueue {
     long jitterMillis =
         ThreadLocalRandom.current().nextLong(-CHECKPOINT_JITTER_MILLIS, CHECKPOINT_JITTER_MILLIS);
     checkpointDueMillis = clock.getMonotonicMillis() + CHECKPOINT_INTERVAL_MILLIS + jitterMillis;
+    latestDueMillis = checkpointDueMillis + MAX_DEFERRAL_MILLIS;
   }
 }

@@ -8,12 +8,12 @@ import org.junit.jupiter.api.Test;
 
 /** A first-in, first-out server gets 2,000 requests a second through the window. */
 class AdmissionWindowTest {
-  private static final int TICKET_REQUEST_COUNT = 20;
+  private static final int SUBMISSION_REQUEST_COUNT = 20;
   private static final int STEP_MILLIS = 10;
   private static final int NETWORK_MILLIS = 900;
   private static final int DEADLINE_MILLIS = 4_500;
 
-  private record Pending(AdmissionWindow.Ticket ticket, long admittedAtMillis, long doneAtMillis) {}
+  private record Pending(long admittedAtMillis, long doneAtMillis) {}
 
   private record Counts(int savedCount, int unknownCount, int refusedCount) {}
 
@@ -35,21 +35,23 @@ class AdmissionWindowTest {
                   pending.getFirst().doneAtMillis(),
                   pending.getFirst().admittedAtMillis() + DEADLINE_MILLIS)) {
         Pending answered = pending.removeFirst();
-        window.recordAnswer(answered.ticket(), nowMillis);
-        savedCount += nowMillis >= answered.doneAtMillis() ? TICKET_REQUEST_COUNT : 0;
-        unknownCount += nowMillis >= answered.doneAtMillis() ? 0 : TICKET_REQUEST_COUNT;
+        int newUnknownCount = nowMillis >= answered.doneAtMillis() ? 0 : SUBMISSION_REQUEST_COUNT;
+        window.recordAnswer(
+            SUBMISSION_REQUEST_COUNT,
+            newUnknownCount,
+            nowMillis - answered.admittedAtMillis(),
+            nowMillis);
+        savedCount += SUBMISSION_REQUEST_COUNT - newUnknownCount;
+        unknownCount += newUnknownCount;
       }
       if (window.computeFreeCount(nowMillis) > 0) {
         serverFreeAtMillis =
             Math.max(serverFreeAtMillis, nowMillis)
-                + 1000L * TICKET_REQUEST_COUNT / capacityPerSecond;
-        pending.add(
-            new Pending(
-                window.admitRequests(TICKET_REQUEST_COUNT, nowMillis),
-                nowMillis,
-                serverFreeAtMillis + NETWORK_MILLIS));
+                + 1000L * SUBMISSION_REQUEST_COUNT / capacityPerSecond;
+        window.admitRequests(SUBMISSION_REQUEST_COUNT);
+        pending.add(new Pending(nowMillis, serverFreeAtMillis + NETWORK_MILLIS));
       } else {
-        refusedCount += TICKET_REQUEST_COUNT;
+        refusedCount += SUBMISSION_REQUEST_COUNT;
       }
     }
     return new Counts(savedCount, unknownCount, refusedCount);
@@ -68,6 +70,17 @@ class AdmissionWindowTest {
 
     assertThat(counts.savedCount()).isGreaterThan(54_000);
     assertThat(counts.unknownCount()).isLessThan(600);
+  }
+
+  @Test
+  void oneStalledShardLimitsNothing() {
+    for (; nowMillis < 20_000; nowMillis += STEP_MILLIS) {
+      assertThat(window.computeFreeCount(nowMillis)).isEqualTo(Integer.MAX_VALUE);
+      window.admitRequests(SUBMISSION_REQUEST_COUNT);
+      if (nowMillis > DEADLINE_MILLIS) {
+        window.recordAnswer(SUBMISSION_REQUEST_COUNT, 2, DEADLINE_MILLIS, nowMillis);
+      }
+    }
   }
 
   @Test

@@ -39,7 +39,7 @@ class SubmissionQueueTest {
   @Test
   void requestThatWaitedTooLongIsRefusedAndNeverDelivered() {
     CompletableFuture<List<Result>> results = addRequests(1);
-    nowMillis += 1_001;
+    nowMillis += 2_001;
     drainRequests();
     assertOverloaded(results, 1);
     assertThat(deliveredRequests).isEmpty();
@@ -48,7 +48,7 @@ class SubmissionQueueTest {
   @Test
   void stalledProtocolThreadDelaysNoRefusalAndCausesNoUnknownResult() {
     CompletableFuture<List<Result>> expired = addRequests(3);
-    nowMillis += 1_001;
+    nowMillis += 2_001;
     CompletableFuture<List<Result>> last = queue.addRequests("radar", 3_400, List.of(REQUEST));
     assertOverloaded(expired, 3);
     assertThat(last).isNotDone();
@@ -97,7 +97,7 @@ class SubmissionQueueTest {
   @Test
   void postThatAdmitsNothingStillRefusesRequestsThatWaitedTooLong() {
     CompletableFuture<List<Result>> expired = addRequests(1);
-    nowMillis += 1_001;
+    nowMillis += 2_001;
     CompletableFuture<List<Result>> recent = addRequests(1);
 
     queue.drainRequests(
