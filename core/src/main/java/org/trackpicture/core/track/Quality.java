@@ -69,86 +69,47 @@ public record Quality(
     if (shared != null && shared.equals(this)) {
       return shared;
     }
-    SHARED_INSTANCES[index] = this;
+    SHARED_INSTANCES[index] = cotDetail.isEmpty() ? this : shared;
     return this;
   }
 
   public Quality withAccuracy(Accuracy newAccuracy) {
     return newAccuracy.equals(accuracy)
         ? this
-        : new Quality(
-            newAccuracy,
-            validitySeconds,
-            isPressureAltitude,
-            isUndated,
-            cotDetail,
-            replaySpeed,
-            cachedLabelMillis,
-            startsTrack);
+        : withStoredValues(newAccuracy, validitySeconds, isUndated, cotDetail);
+  }
+
+  public Quality withValidity(int seconds) {
+    return withStoredValues(accuracy, seconds, isUndated, cotDetail);
+  }
+
+  public Quality withCotDetail(String detail) {
+    return withStoredValues(accuracy, validitySeconds, isUndated, detail);
+  }
+
+  public Quality withUndated() {
+    return withStoredValues(accuracy, validitySeconds, true, cotDetail);
+  }
+
+  private Quality withStoredValues(
+      Accuracy newAccuracy, int seconds, boolean newIsUndated, String detail) {
+    return new Quality(newAccuracy, seconds, isPressureAltitude, newIsUndated, detail, replaySpeed, cachedLabelMillis, startsTrack);
   }
 
   public Quality withNewTrack() {
-    return new Quality(
-        accuracy,
-        validitySeconds,
-        isPressureAltitude,
-        isUndated,
-        cotDetail,
-        replaySpeed,
-        cachedLabelMillis,
-        true);
+    return withFeedValues(cachedLabelMillis, true);
+  }
+
+  public Quality withCachedLabel(long namedAtMillis) {
+    return withFeedValues(namedAtMillis, startsTrack);
+  }
+
+  private Quality withFeedValues(long namedAtMillis, boolean newStartsTrack) {
+    return new Quality(accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail, replaySpeed, namedAtMillis, newStartsTrack);
   }
 
   public boolean hasCachedLabel() {
     return cachedLabelMillis != 0;
-  }
-
-  public Quality withCachedLabel(long namedAtMillis) {
-    return new Quality(
-        accuracy,
-        validitySeconds,
-        isPressureAltitude,
-        isUndated,
-        cotDetail,
-        replaySpeed,
-        namedAtMillis,
-        startsTrack);
-  }
-
-  public Quality withValidity(int seconds) {
-    return new Quality(
-        accuracy,
-        seconds,
-        isPressureAltitude,
-        isUndated,
-        cotDetail,
-        replaySpeed,
-        cachedLabelMillis,
-        startsTrack);
-  }
-
-  public Quality withCotDetail(String detail) {
-    return new Quality(
-        accuracy,
-        validitySeconds,
-        isPressureAltitude,
-        isUndated,
-        detail,
-        replaySpeed,
-        cachedLabelMillis,
-        startsTrack);
-  }
-
-  public Quality withUndated() {
-    return new Quality(
-        accuracy,
-        validitySeconds,
-        isPressureAltitude,
-        true,
-        cotDetail,
-        replaySpeed,
-        cachedLabelMillis,
-        startsTrack);
   }
 
   /**
