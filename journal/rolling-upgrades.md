@@ -9,7 +9,7 @@ hand-written `writeTo` methods without lengths or tags, and a handshake that acc
 | --- | --- |
 | `.proto` files and generated classes | Not built. Each message would exist three times: as a schema, as a Java record, and as a mapping between them. |
 | CBOR with Jackson | Not built. Field names are the tags, which a radio cannot afford. |
-| The wire format of Protocol Buffers, with the schema taken from the Java record | Chosen. `RecordCodec` writes through the library's coded streams, and a message needs no encoding code. |
+| The wire format of Protocol Buffers, with the schema taken from the Java record | Chosen. A message needs no encoding code. `RecordCodec` first wrote through the library's coded streams, and [now does not](write-path.md#formats). |
 
 A field's number is its component's position, so a released record may only grow at its end. No test enforces that yet: it
 needs the list of components at the release, which can still change. Defaults are not written. A decided value with a new, unset

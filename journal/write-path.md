@@ -1,0 +1,71 @@
+# The write path and a track's memory
+
+## Problem
+
+One owner sequenced about 140,000 reports/s against a target of 350,000, and the worst post had 680 MiB resident against 320.
+
+`OwnerBenchmark` runs five posts on one thread, without sockets or disks, and the first owns 60,000 tracks. At `5296f289` and 200,000
+reports/s, a report cost that post 6.5 µs and 2,205 allocated bytes. That is 155,000 reports/s, so the real posts' limit is in `core`.
+
+| Part of the owner's 6.5 µs | µs | Cause |
+| --- | --- | --- |
+| Ingress, and forwarding to itself | 1.5 | Each own report and result was encoded and decoded. |
+| Sequencing | 2.3 | About twelve dependent cache misses per report, and a join for each repeated or late one |
+| Encoding and storing the batch | 1.0 | |
+| Decoding its own entries, and the replica | 1.3 | |
+
+**The floor is about 1.5 µs.** A report needs about eight cache lines: the log's index, entry and id, three of attributes, the
+encoder's record and the replica's entry. Eight overlapping misses take 0.2 µs. The rules take 0.25, the ingress 0.2, the fast codec
+model 0.5 and the replica 0.35.
+
+Under `field`, this path is not why five posts spend 0.4 core on the protocol thread. In their profiles at `5296f289`, ingress, forwarding,
+sequencing and storing are 12% of that thread, and a relay's encoder and a mirror's decoder 32%.
+
+## Changes
+
+Single runs of `OwnerBenchmark 60000 200000 8 0` on a shared machine. Each row adds to the one before it.
+
+| Change | Owner, µs | Owner, bytes allocated |
+| --- | --- | --- |
+| `5296f289` | 6.46 | 2,205 |
+| Own requests are not encoded; compact attributes; a log holds states in fields; a loop of lookups first | 4.26 | 1,730 |
+| The log's lookups in stages, so that the misses overlap; no join for a repeated or late report | 3.50 | 1,204 |
+| No state is created for a comparison of times; no temporary array for an ASCII id | 3.54 | 1,035 |
+
+The first row's four changes were measured only together. The profiles put 1.1 µs on the encoding of own requests.
+
+| Memory | Before | After | How |
+| --- | --- | --- | --- |
+| An ordinary track's attributes and facts | About 580 bytes in 15 objects | 204 in 7 | `StoredFacts` holds one report's facts as its description and time. Tracks share a `Quality` through a small cache, and a description's array ends with its last value. |
+| A member's log | Each update left two objects for the old generation. | None | `MutableState` |
+| Recent updates, for 5 s | 80 to 160 bytes in objects | 56 in arrays | `StateCopies` |
+| A forwarded track, at each end | The last report, replaced by each update | The first report, and the position in fields | |
+| The state history, for 20 s | 16 bytes per update | About 10 | Varints, in the form of every other move |
+
+## Formats
+
+`PackedCodec` derives a dense form from a record's components, and replaces the hand-written formats of facts, views, requests and shard records.
+`RecordCodec` shares its code, and writes the same bytes as before without the library's coded streams, which needed a buffer per nested record.
+
+| | Hand-written | Packed |
+| --- | --- | --- |
+| Bytes of an ordinary track on disk | 126 | 92 |
+| Writing it, on a loaded machine | 1.0 µs | 2.6 µs |
+| Reading it | 1.6 µs | 1.7 µs |
+
+A move is not written whole, so that cost falls on checkpoints, new tracks and each track's first update in an epoch. Tagged fields were
+rejected for facts: each time would take 7 bytes instead of 1, and hidden facts are on a takeover's path. A restatement and the frequent
+results keep their own forms, because the packed one would take 9 bytes instead of 6, and 6 instead of 3.
+
+## What failed
+
+- The first version broke federation. A federate's statement is a tagged record with facts inside, which had been embedded through
+  their `writeTo`. Only the tests of federation encode it, and they had not been run.
+- With states in fields, the allocation of a standby rose from 441 to 475 bytes per report, because a lookup creates a state. Those objects die young.
+- A reflective call without arguments allocated an array, so a checkpoint allocated 1.7 KB per track.
+
+## What the facts did not replace
+
+The facts were expected to make most rules of admission obsolete. They replaced the rules of order, and those were already deleted.
+Each remaining class was read against `docs/tracks.md`, and implements a documented rule that the join cannot express: undated copies,
+echoes, the reporting source, restorations that must not move a track back, and three released formats.
