@@ -76,6 +76,29 @@ final class PendingBatch {
     memberState.setHiddenFacts(contents.id(), StoredFacts.fromFacts(facts, contents));
   }
 
+  /**
+   * Logs a {@code report} that repeats its source's last one, and returns true. A standby applies
+   * the record after the batch's states, so it must hold the same hidden facts already.
+   */
+  boolean tryRestateReport(Request.Report report) {
+    String trackId = report.trackId();
+    StoredFacts hidden = memberState.getHiddenFacts(trackId);
+    if (hidden == null
+        || loggedFactsById.containsKey(trackId)
+        || FederatedFacts.hasFederate(hidden.explicitFacts())) {
+      return false;
+    }
+    TrackFacts facts = hidden.facts();
+    SourceFacts source = Objects.requireNonNull(facts.findSource(report.source()));
+    int fieldMask = source.getFieldMask(source.lastReportAtMillis());
+    int sourceIndex = facts.sources().indexOf(source);
+    long timeMillis = precision.toMillis(report.observation().time());
+    addRecord(
+        memberState.shortenId(new Restatement(trackId, 0, sourceIndex, fieldMask, timeMillis, true)));
+    addBarrier();
+    return true;
+  }
+
   void addRecord(ShardRecord record) {
     memberState.applyRecord(record, log::getTrack);
     records.add(record);

@@ -227,7 +227,7 @@ public final class Sequencer {
   }
 
   /**
-   * Nearly every report only moves its track, or repeats or precedes such a move. The join and the
+   * Nearly every report states the same values as the previous one of its source. The join and the
    * view need not be computed for it. Returns null for any other report.
    */
   private @Nullable Result sequenceOrdinaryReport(
@@ -241,12 +241,20 @@ public final class Sequencer {
         || attributes.isWithdrawn()
         || attributes.isUnconfirmed()
         || attributes.lineage().enteredAtMillis() != 0
-        || !attributes.source().equals(report.source())
-        || !stored.impliesReport(report, settings)) {
+        || !stored.isRepeatedBy(report, settings)
+        || !stored.keepsSupport(held, report, settings)) {
       return null;
     }
+    if (!attributes.source().equals(report.source())) {
+      return verdict.outcome() == Outcome.KEEPS && batch.tryRestateReport(report)
+          ? VersionWriter.createSuperseded(held)
+          : null;
+    }
     Position position = verdict.position();
-    if (verdict.outcome() == Outcome.MOVES && position != null) {
+    if (verdict.outcome() == Outcome.MOVES
+        && position != null
+        // The facts that the version carries must still give its view.
+        && attributes.facts().keepsSupport(held, report, settings)) {
       Attributes moved = attributes.withQuality(position.quality().toStoredForm());
       return versions.appendVersion(held, held.withContents(position.observation(), moved, false));
     }

@@ -123,10 +123,10 @@ public record StoredFacts(
   }
 
   /**
-   * Returns whether moving the live track to {@code report} changes neither its view nor anything
-   * that {@link #expandFacts} does not imply.
+   * Returns whether {@code report} follows the last stored one of its source, and states the same.
+   * It then only raises times, as {@link #expandFacts} does for a move.
    */
-  boolean impliesReport(Request.Report report, ClusterSettings settings) {
+  boolean isRepeatedBy(Request.Report report, ClusterSettings settings) {
     long timeMillis = settings.precision().toMillis(report.observation().time());
     if (stated != null && !report.quality().hasCachedLabel()) {
       return 0 < statedAtMillis
@@ -160,13 +160,42 @@ public record StoredFacts(
         return false;
       }
     }
-    return fieldMask == reporter.getFieldMask(reporter.lastReportAtMillis())
-        && (facts.sources().size() == 1 || haveOthersLapsed(reporter, settings));
+    return fieldMask == reporter.getFieldMask(reporter.lastReportAtMillis());
   }
 
-  private boolean haveOthersLapsed(SourceFacts reporter, ClusterSettings settings) {
-    long minActiveMillis = reporter.lastReportAtMillis() - settings.getSupportTimeoutMillis();
-    return explicitFacts.sources().stream()
-        .allMatch(other -> other.equals(reporter) || other.getLastActiveMillis() < minActiveMillis);
+  /** Returns whether no source's claims lapse or return if {@code report} follows {@code held}. */
+  boolean keepsSupport(TrackState held, Request.Report report, ClusterSettings settings) {
+    if (explicitFacts.sources().size() <= 1) {
+      return true;
+    }
+    SourceFacts reporter = explicitFacts.findSource(report.source());
+    if (reporter == null) {
+      return false;
+    }
+    Precision precision = settings.precision();
+    long timeoutMillis = settings.getSupportTimeoutMillis();
+    long beforeMillis = Math.max(reporter.getSupportMillis(), getMoveMillis(reporter, held, precision));
+    long afterMillis = Math.max(beforeMillis, precision.toMillis(report.observation().time()));
+    for (SourceFacts other : explicitFacts.sources()) {
+      long otherMillis = Math.max(other.getLastActiveMillis(), getMoveMillis(other, held, precision));
+      boolean areBothActive =
+          otherMillis >= afterMillis - timeoutMillis
+              && beforeMillis >= otherMillis - timeoutMillis
+              && !FederatedFacts.hasFederate(explicitFacts);
+      if (!areBothActive
+          && otherMillis >= beforeMillis - timeoutMillis
+          && !other.source().equals(report.source())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the time of the last move by {@code mover} that {@code version} implies, or 0. */
+  private long getMoveMillis(SourceFacts mover, TrackState version, Precision precision) {
+    long time = version.observation().time();
+    return time > observationTime && mover.source().equals(version.attributes().source())
+        ? precision.toMillis(time)
+        : 0;
   }
 }

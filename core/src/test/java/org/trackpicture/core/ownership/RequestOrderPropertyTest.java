@@ -114,6 +114,45 @@ class RequestOrderPropertyTest {
     }
   }
 
+  /** The owner computes no join for most of these reports. */
+  @Test
+  void repeatedDescriptionsOfSeveralSourcesGiveTheirJoin() {
+    for (int seed = 0; seed < 200; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      SequencedTrack track = new SequencedTrack();
+      List<Request> reports = new ArrayList<>();
+      int[] labelNumbers = {0, 1, 2};
+      double seconds = 0;
+      for (int count = 0; count < 150; count++) {
+        // The sources take turns at being silent for about the support timeout.
+        seconds += random.nextInt(4) == 0 ? random.nextInt(100) : 1;
+        int index = (count / 50 + random.nextInt(2 + seed % 2)) % 3;
+        labelNumbers[index] += random.nextInt(25) == 0 ? 1 : 0;
+        Request report =
+            track.createReportWithCourse(
+                seconds - random.nextInt(3),
+                "source" + index,
+                Description.ofLabel("L" + labelNumbers[index]));
+        reports.add(report);
+        track.setClusterTime(seconds);
+        track.submitRequest(report);
+        if (random.nextInt(10) == 0) {
+          track.takeOverAtStandby();
+        } else if (random.nextBoolean()) {
+          track.replicateBatch();
+        }
+
+        TrackFacts expected = joinRequests(reports);
+        assertThat(track.getFacts().sources()).as("seed %d", seed).isEqualTo(expected.sources());
+        assertThat(track.getAttributes().view())
+            .as("seed %d", seed)
+            .isEqualTo(TrackView.computeView(expected, SETTINGS))
+            .isEqualTo(
+                TrackView.computeView(TrackFacts.deriveFacts(track.getState(), SETTINGS), SETTINGS));
+      }
+    }
+  }
+
   @Test
   void requestsOfOneSensorAreOrderedExactly() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
