@@ -34,6 +34,11 @@ Single runs of `OwnerBenchmark 60000 200000 8 0` on a shared machine. Each row a
 
 The first row's four changes were measured only together. The profiles put 1.1 µs on the encoding of own requests.
 
+**Several sources.** Once a second source reported a track, every report took a join, two views and a comparison with the standbys' facts. With three
+receivers for each of 10,000 aircraft, the sequencer alone took 12.6 µs and 7.2 KB per report at `5296f289`. A report that repeats its source's description
+now becomes a move or a restatement at once, unless some source's claims lapse or return at its time. That takes 3.8 µs and 0.9 KB, most of it cache misses in
+the hidden facts. The rule must hold for the facts that the version carries too, because their times of the other sources stand still.
+
 | Memory | Before | After | How |
 | --- | --- | --- | --- |
 | An ordinary track's attributes and facts | About 580 bytes in 15 objects | 204 in 7 | `StoredFacts` holds one report's facts as its description and time. Tracks share a `Quality` through a small cache, and a description's array ends with its last value. |

@@ -94,7 +94,8 @@ final class PendingBatch {
     int sourceIndex = facts.sources().indexOf(source);
     long timeMillis = precision.toMillis(report.observation().time());
     addRecord(
-        memberState.shortenId(new Restatement(trackId, 0, sourceIndex, fieldMask, timeMillis, true)));
+        memberState.shortenId(
+            new Restatement(trackId, 0, sourceIndex, fieldMask, timeMillis, true)));
     addBarrier();
     return true;
   }

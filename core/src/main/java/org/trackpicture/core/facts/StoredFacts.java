@@ -174,10 +174,12 @@ public record StoredFacts(
     }
     Precision precision = settings.precision();
     long timeoutMillis = settings.getSupportTimeoutMillis();
-    long beforeMillis = Math.max(reporter.getSupportMillis(), getMoveMillis(reporter, held, precision));
+    long beforeMillis =
+        Math.max(reporter.getSupportMillis(), getMoveMillis(reporter, held, precision));
     long afterMillis = Math.max(beforeMillis, precision.toMillis(report.observation().time()));
     for (SourceFacts other : explicitFacts.sources()) {
-      long otherMillis = Math.max(other.getLastActiveMillis(), getMoveMillis(other, held, precision));
+      long otherMillis =
+          Math.max(other.getLastActiveMillis(), getMoveMillis(other, held, precision));
       boolean areBothActive =
           otherMillis >= afterMillis - timeoutMillis
               && beforeMillis >= otherMillis - timeoutMillis

@@ -93,7 +93,15 @@ public record Quality(
 
   private Quality withStoredValues(
       Accuracy newAccuracy, int seconds, boolean newIsUndated, String detail) {
-    return new Quality(newAccuracy, seconds, isPressureAltitude, newIsUndated, detail, replaySpeed, cachedLabelMillis, startsTrack);
+    return new Quality(
+        newAccuracy,
+        seconds,
+        isPressureAltitude,
+        newIsUndated,
+        detail,
+        replaySpeed,
+        cachedLabelMillis,
+        startsTrack);
   }
 
   public Quality withNewTrack() {
@@ -105,7 +113,15 @@ public record Quality(
   }
 
   private Quality withFeedValues(long namedAtMillis, boolean newStartsTrack) {
-    return new Quality(accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail, replaySpeed, namedAtMillis, newStartsTrack);
+    return new Quality(
+        accuracy,
+        validitySeconds,
+        isPressureAltitude,
+        isUndated,
+        cotDetail,
+        replaySpeed,
+        namedAtMillis,
+        newStartsTrack);
   }
 
   public boolean hasCachedLabel() {

@@ -148,7 +148,8 @@ class RequestOrderPropertyTest {
             .as("seed %d", seed)
             .isEqualTo(TrackView.computeView(expected, SETTINGS))
             .isEqualTo(
-                TrackView.computeView(TrackFacts.deriveFacts(track.getState(), SETTINGS), SETTINGS));
+                TrackView.computeView(
+                    TrackFacts.deriveFacts(track.getState(), SETTINGS), SETTINGS));
       }
     }
   }
