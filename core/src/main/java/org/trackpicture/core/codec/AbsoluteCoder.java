@@ -12,8 +12,6 @@ final class AbsoluteCoder {
   private static final int LONGITUDE = 3;
   private static final int FIELD_COUNT = 5;
 
-  private static final int THOUSAND_FEET_IN_CENTIMETRES = 30_480;
-
   private final StreamState stream;
   private final ResidualModel fastModel;
 
@@ -34,16 +32,16 @@ final class AbsoluteCoder {
   int codeFieldMask(int fieldMask, int domain, int previousMask) {
     return fieldMaskModel
         .selectContext(combineContexts(domain, previousMask))
-        .codeSymbol(fieldMask, ObservationCoder.FIELD_MASK_BITS);
+        .codeSymbol(fieldMask, ObservationFields.FIELD_MASK_BITS);
   }
 
   /** The position is relative to the mean of the earlier ones of {@code domain}. */
   Observation codeObservation(Observation observation, long time, int domain) {
-    int fieldMask = codeFieldMask(ObservationCoder.getFieldMask(observation), domain, -1);
-    int speed = codeField(observation.speed(), fieldMask & ObservationCoder.SPEED_BIT, domain);
-    int course = codeField(observation.course(), fieldMask & ObservationCoder.COURSE_BIT, domain);
+    int fieldMask = codeFieldMask(ObservationFields.getFieldMask(observation), domain, -1);
+    int speed = codeField(observation.speed(), fieldMask & ObservationFields.SPEED_BIT, domain);
+    int course = codeField(observation.course(), fieldMask & ObservationFields.COURSE_BIT, domain);
     int altitude =
-        codeAltitude(observation.altitude(), fieldMask & ObservationCoder.ALTITUDE_BIT, domain);
+        codeAltitude(observation.altitude(), fieldMask & ObservationFields.ALTITUDE_BIT, domain);
     int shift = Quantizers.toOctave(sampleCounts[domain]);
     sampleCounts[domain] = Math.min(63, sampleCounts[domain] + 1);
     int latitude = codeAxis(observation.latitude(), FIELD_COUNT * domain + LATITUDE, shift);
@@ -58,9 +56,9 @@ final class AbsoluteCoder {
 
   /** An aircraft in level flight is usually at a multiple of 1,000 ft. */
   private int codeAltitude(int altitude, int fieldBit, int domain) {
-    int step = THOUSAND_FEET_IN_CENTIMETRES / stream.precision.centimetresPerAltitudeUnit;
+    int step = ObservationFields.LEVEL_CENTIMETRES / stream.precision.centimetresPerAltitudeUnit;
     if (fieldBit == 0
-        || stream.hasSmallModels
+        || stream.model == StreamState.Model.SMALL
         || !model.selectContext(-1 - 2 * domain).codeFlag(altitude % step == 0)) {
       return codeField(altitude, fieldBit, domain);
     }
@@ -76,7 +74,7 @@ final class AbsoluteCoder {
 
   private int codeValue(int context, int value) {
     return (int)
-        (stream.hasSmallModels
+        (stream.model == StreamState.Model.SMALL
             ? fastModel.codeSigned(context, value)
             : model.selectContext(context).codeSigned(value));
   }

@@ -59,7 +59,7 @@ final class AccuracyCoder implements LearnedState {
     this.stream = stream;
     track = stream.variables;
     model = stream.createModel();
-    capacity = stream.hasSmallModels ? SMALL_CAPACITY : CAPACITY;
+    capacity = stream.model == StreamState.Model.SMALL ? SMALL_CAPACITY : CAPACITY;
     stream.learnedStates.add(this);
   }
 
@@ -101,7 +101,7 @@ final class AccuracyCoder implements LearnedState {
 
   /** Codes the selected track's next accuracy. Two sensors that report in turn cost one flag. */
   Accuracy codeChange(Accuracy accuracy, Accuracy previous) {
-    if (!stream.fullModel) {
+    if (stream.model != StreamState.Model.FULL) {
       return codeAccuracy(
           accuracy, previous, -1 - toBit(Double.isNaN(previous.altitudeMetres())), 0);
     }
@@ -119,7 +119,7 @@ final class AccuracyCoder implements LearnedState {
   /** {@code sensorClass} identifies tracks that probably have the same sensor. */
   Accuracy codeAccuracy(Accuracy accuracy, Accuracy previous, int context, int sensorClass) {
     selectField(Field.INDEX, context);
-    if (!stream.hasSmallModels) {
+    if (stream.model != StreamState.Model.SMALL) {
       model.addContexts(
           combineContexts(sensorClass, context),
           combineContexts(context < 0 ? -1 : lastIndex, context));

@@ -126,14 +126,15 @@ final class AttributeCoder {
         selectPart(Part.SAME_LABEL, combineContexts(domain, previousDomain))
             .codeFlag(attributes.label().equals(previous.label()));
     String label = sameLabel ? previous.label() : labelCoder.codeText(attributes.label(), domain);
+    int rareChanges = getRareChangeMask(attributes, previous);
     int mask =
         selectPart(Part.CHANGES, combineContexts(domain, previousDomain))
-            .codeSymbol(getChangeMask(attributes, previous), MASK_BITS);
+            .codeSymbol(getChangeMask(attributes, previous) | (rareChanges == 0 ? 0 : HAS_RARE_CHANGES), MASK_BITS);
     int rareMask =
         (mask & HAS_RARE_CHANGES) == 0
             ? 0
             : selectPart(Part.RARE_CHANGES, 0)
-                .codeSymbol(getRareChangeMask(attributes, previous), RARE_MASK_BITS);
+                .codeSymbol(rareChanges, RARE_MASK_BITS);
     Description values =
         new Description(
                 DOMAINS[domain],
@@ -143,7 +144,9 @@ final class AttributeCoder {
                     ? previous.cotType()
                     : sharedTextCoder.codeText(attributes.cotType(), domain))
             .removeUnknownValues();
-    for (Field field : OTHER_FIELDS) {
+    boolean hasOtherValues =
+        (rareMask & OTHER_VALUES_CHANGED) != 0 || previous.values().getFieldMask() >= OTHER_FIELDS.get(0).getBit();
+    for (Field field : hasOtherValues ? OTHER_FIELDS : List.<Field>of()) {
       Object held = previous.values().getValue(field);
       values =
           values.withValue(
@@ -171,7 +174,7 @@ final class AttributeCoder {
             : codeQuality(attributes.quality(), previous.quality(), domain, idClass),
         (mask & SOURCE_CHANGED) == 0
             ? previous.source()
-            : sharedTextCoder.codeText(attributes.source(), DOMAINS.length).intern(),
+            : sharedTextCoder.codeInternedText(attributes.source(), DOMAINS.length),
         previous.facts(),
         (rareMask & LINEAGE_CHANGED) == 0
             ? previous.lineage()
@@ -225,13 +228,13 @@ final class AttributeCoder {
   }
 
   private static int getRareChangeMask(Attributes attributes, Attributes previous) {
-    return (OTHER_FIELDS.stream()
-                .allMatch(
-                    field ->
-                        Objects.equals(
-                            attributes.values().getValue(field), previous.values().getValue(field)))
-            ? 0
-            : OTHER_VALUES_CHANGED)
+    Description values = attributes.values();
+    int statedMask = values.getFieldMask() | previous.values().getFieldMask();
+    boolean hasSameValues =
+        statedMask < OTHER_FIELDS.get(0).getBit()
+            || OTHER_FIELDS.stream()
+                .allMatch(field -> Objects.equals(values.getValue(field), previous.values().getValue(field)));
+    return (hasSameValues ? 0 : OTHER_VALUES_CHANGED)
         | (attributes.view().conflicts().equals(previous.view().conflicts())
             ? 0
             : CONFLICTS_CHANGED)
@@ -246,8 +249,7 @@ final class AttributeCoder {
         | (attributes.decisions().equals(previous.decisions()) ? 0 : DECISIONS_CHANGED)
         | (attributes.view().isLive() ? 0 : HAS_ENDED)
         | (attributes.isUnconfirmed() ? IS_UNCONFIRMED : 0)
-        | (attributes.isWithdrawn() ? IS_WITHDRAWN : 0)
-        | (getRareChangeMask(attributes, previous) == 0 ? 0 : HAS_RARE_CHANGES);
+        | (attributes.isWithdrawn() ? IS_WITHDRAWN : 0);
   }
 
   private Quality codeQuality(Quality quality, Quality previous, int domain, int idClass) {

@@ -10,19 +10,16 @@ import org.trackpicture.core.wire.MalformedDataException;
  * context, so a lookup touches only the row's own cache line. The other ints start at 0.
  */
 final class ContextTable implements LearnedState {
-  private static final int MAX_LENGTH = 1 << 19;
+  /** A row is as long as a cache line. */
+  static final int ROW_SIZE = 16;
+
+  private static final int MAX_LENGTH = 1 << 20;
 
   /** More than the rows that one value can add. */
   private static final int SPARE_ROW_COUNT = 8;
 
-  private final int rowSize;
   private int[] rows = {};
   private int freeRowCount;
-
-  /** {@code rowSize} is a power of 2. */
-  ContextTable(int rowSize) {
-    this.rowSize = rowSize;
-  }
 
   /** Returns the rows, with room for those of one more value. Earlier offsets become invalid. */
   int[] reserveRows() {
@@ -46,13 +43,13 @@ final class ContextTable implements LearnedState {
   @Override
   public void readFrom(ByteReader reader) {
     int length = reader.readUnsignedInt();
-    if (length > MAX_LENGTH || length % rowSize != 0 || Integer.bitCount(length) > 1) {
+    if (length > MAX_LENGTH || length % ROW_SIZE != 0 || Integer.bitCount(length) > 1) {
       throw new MalformedDataException("length " + length + " is not that of a context table");
     }
     rows = new int[length];
     LearnedState.wrapArray(rows, 0).readFrom(reader);
-    freeRowCount = length / rowSize / 2;
-    for (int row = 0; row < length; row += rowSize) {
+    freeRowCount = length / ROW_SIZE / 2;
+    for (int row = 0; row < length; row += ROW_SIZE) {
       freeRowCount -= Quantizers.toBit(rows[row] != 0);
     }
     if (freeRowCount < 0) {
@@ -64,7 +61,7 @@ final class ContextTable implements LearnedState {
   private int searchRow(int key, int firstRow) {
     int row = firstRow;
     while (rows[row] != key && rows[row] != 0) {
-      row = (row + rowSize) & (rows.length - 1);
+      row = (row + ROW_SIZE) & (rows.length - 1);
     }
     if (rows[row] == 0) {
       if (freeRowCount > 0) {
@@ -81,22 +78,22 @@ final class ContextTable implements LearnedState {
   private void evictRow(int emptyRow) {
     int row = emptyRow;
     while (rows[row] == 0) {
-      row = (row + rowSize) & (rows.length - 1);
+      row = (row + ROW_SIZE) & (rows.length - 1);
     }
-    Arrays.fill(rows, row, row + rowSize, 0);
+    Arrays.fill(rows, row, row + ROW_SIZE, 0);
   }
 
   private int getFirstRow(int key) {
-    return (int) ((key * 0x9E3779B97F4A7C15L) >>> 40) & (rows.length - rowSize);
+    return (int) ((key * 0x9E3779B97F4A7C15L) >>> 40) & (rows.length - ROW_SIZE);
   }
 
   private void growTable() {
     int[] oldRows = rows;
-    rows = new int[Math.max(4 * SPARE_ROW_COUNT * rowSize, 2 * oldRows.length)];
-    freeRowCount = rows.length / rowSize / 2;
-    for (int oldRow = 0; oldRow < oldRows.length; oldRow += rowSize) {
+    rows = new int[Math.max(4 * SPARE_ROW_COUNT * ROW_SIZE, 2 * oldRows.length)];
+    freeRowCount = rows.length / ROW_SIZE / 2;
+    for (int oldRow = 0; oldRow < oldRows.length; oldRow += ROW_SIZE) {
       if (oldRows[oldRow] != 0) {
-        System.arraycopy(oldRows, oldRow, rows, findRow(oldRows[oldRow]), rowSize);
+        System.arraycopy(oldRows, oldRow, rows, findRow(oldRows[oldRow]), ROW_SIZE);
       }
     }
   }

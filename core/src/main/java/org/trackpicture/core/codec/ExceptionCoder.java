@@ -35,7 +35,6 @@ final class ExceptionCoder {
 
   private final StreamState stream;
   private final TrackDictionary dictionary;
-  private final ObservationCoder observationCoder;
   private final AccuracyCoder accuracyCoder;
   private final OwnershipCoder ownershipCoder;
   private final FlagModel exceptionalModel;
@@ -46,35 +45,33 @@ final class ExceptionCoder {
 
   ExceptionCoder(
       StreamState stream,
-      ObservationCoder observationCoder,
       AccuracyCoder accuracyCoder,
       OwnershipCoder ownershipCoder) {
     this.stream = stream;
-    this.observationCoder = observationCoder;
     this.accuracyCoder = accuracyCoder;
     this.ownershipCoder = ownershipCoder;
     dictionary = stream.dictionary;
     exceptionalModel =
         new FlagModel(
             stream,
-            AccuracyCoder.HISTORY_CLASS_COUNT << (CAUSE_BITS + ObservationCoder.FIELD_MASK_BITS));
+            AccuracyCoder.HISTORY_CLASS_COUNT << (CAUSE_BITS + ObservationFields.FIELD_MASK_BITS));
     model = stream.createModel();
     lastExceptions = stream.createLearnedArray(1, 0);
   }
 
-  int codeExceptions(int slot, TrackState state, int fieldMask) {
-    int exceptions = stream.coder.isEncoding() ? findExceptions(slot, state, fieldMask) : 0;
+  int codeExceptions(int slot, TrackState state, Observation previous, int fieldMask, RoundingSteps steps) {
+    int exceptions = stream.coder.isEncoding() ? findExceptions(slot, state, previous, fieldMask, steps) : 0;
     int historyClass = 0;
-    if (stream.fullModel) {
+    if (stream.model == StreamState.Model.FULL) {
       stream.variables.selectSlot(slot);
       historyClass = accuracyCoder.getHistoryClass();
     }
     int causes =
-        toBit(ownershipCoder.wasReplaced(dictionary.getOwnership(slot)))
-            | toBit(dictionary.getRoundingSteps(slot, stream.precision).isNoisy()) << 1
+        toBit(ownershipCoder.isOutdated(dictionary.getOwnership(slot), dictionary.getShard(slot)))
+            | toBit(steps.isNoisy()) << 1
             | toBit(lastExceptions[0] != 0) << 2;
     int context =
-        (historyClass << ObservationCoder.FIELD_MASK_BITS | fieldMask) << CAUSE_BITS | causes;
+        (historyClass << ObservationFields.FIELD_MASK_BITS | fieldMask) << CAUSE_BITS | causes;
     if (!exceptionalModel.codeFlag(context, exceptions != 0)) {
       exceptions = 0;
     } else if (model
@@ -88,49 +85,38 @@ final class ExceptionCoder {
               .codeSymbol(exceptions, EXCEPTION_BITS);
     }
     lastExceptions[0] = exceptions & ~SENSOR_EXCEPTIONS;
-    if (stream.fullModel) {
+    if (stream.model == StreamState.Model.FULL) {
       accuracyCoder.learnUpdate((exceptions & ACCURACY_CHANGED) != 0);
     }
     return exceptions;
   }
 
-  private int findExceptions(int slot, TrackState state, int fieldMask) {
+  private int findExceptions(int slot, TrackState state, Observation previous, int fieldMask, RoundingSteps steps) {
     Observation observation = state.observation();
-    boolean isUnchanged =
-        observation.time() == dictionary.getTime(slot)
-            && observation.equals(dictionary.getObservation(slot));
-    return (OwnershipCoder.getPair(state) == dictionary.getOwnership(slot) ? 0 : OWNERSHIP_CHANGED)
-        | (Generations.getGeneration(state.version())
-                == Generations.getGeneration(dictionary.getVersion(slot))
-            ? 0
-            : GENERATION_CHANGED)
-        | (findAttributeExceptions(slot, state) & (isUnchanged ? ~UNROUNDED : ~0))
-        | (state.dropped() ? DROPPED : 0)
-        | (ObservationCoder.getFieldMask(observation) == fieldMask ? 0 : FIELDS_CHANGED)
-        | (isUnchanged ? OBSERVATION_UNCHANGED : 0)
-        | (observationCoder.isPredictable(observation) && dictionary.getVersion(slot) != 0
-            ? 0
-            : OBSERVATION_ABSOLUTE);
-  }
-
-  private int findAttributeExceptions(int slot, TrackState state) {
     Attributes attributes = state.attributes();
-    boolean isUnchanged = dictionary.matchAttributes(slot, attributes);
-    long stepBits =
-        isUnchanged
-            ? dictionary.getRoundingSteps(slot, stream.precision).bits()
-            : RoundingSteps.fromAccuracy(attributes.getAccuracy(), stream.precision).bits();
-    int exceptions =
-        observationCoder.isRounded(
-                state.observation(), dictionary.getObservation(slot), new RoundingSteps(stepBits))
-            ? 0
-            : UNROUNDED;
-    if (isUnchanged) {
-      return exceptions;
+    long version = dictionary.getVersion(slot);
+    int exceptions = 0;
+    RoundingSteps newSteps = steps;
+    if (!dictionary.matchAttributes(slot, attributes)) {
+      newSteps = RoundingSteps.fromAccuracy(attributes.getAccuracy(), stream.precision);
+      exceptions =
+          dictionary.getAttributes(slot).withAccuracy(attributes.getAccuracy()).equals(attributes)
+              ? ACCURACY_CHANGED
+              : ATTRIBUTES_CHANGED;
     }
+    if (observation.time() == previous.time() && observation.equals(previous)) {
+      exceptions |= OBSERVATION_UNCHANGED;
+    } else if (newSteps.bits() != 0 && !ObservationFields.isRounded(observation, previous, newSteps, stream.precision)) {
+      exceptions |= UNROUNDED;
+    }
+    boolean isPredictable =
+        version != 0
+            && (observation.course() == Observation.UNKNOWN || ObservationFields.isInCircle(observation.course(), stream.precision));
     return exceptions
-        | (dictionary.getAttributes(slot).withAccuracy(attributes.getAccuracy()).equals(attributes)
-            ? ACCURACY_CHANGED
-            : ATTRIBUTES_CHANGED);
+        | (OwnershipCoder.getPair(state) == dictionary.getOwnership(slot) ? 0 : OWNERSHIP_CHANGED)
+        | (Generations.getGeneration(state.version()) == Generations.getGeneration(version) ? 0 : GENERATION_CHANGED)
+        | (state.dropped() ? DROPPED : 0)
+        | (ObservationFields.getFieldMask(observation) == fieldMask ? 0 : FIELDS_CHANGED)
+        | (isPredictable ? 0 : OBSERVATION_ABSOLUTE);
   }
 }

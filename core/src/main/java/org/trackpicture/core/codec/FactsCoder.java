@@ -12,6 +12,7 @@ import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.facts.StoredFacts;
 import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
@@ -34,6 +35,7 @@ final class FactsCoder {
   private enum Part {
     IS_UNCHANGED,
     IS_CURRENT,
+    IS_ONE_REPORT,
     AGE,
     SOURCE_COUNT,
     IS_PREDICTED_SOURCE,
@@ -92,7 +94,19 @@ final class FactsCoder {
       return previous;
     }
     long time = codeObservationTime(stored.observationTime(), observationTime, counterClass);
-    List<SourceFacts> actualSources = stored.facts().sources();
+    // Most facts are one report of the shown values, which can have stated an unknown affiliation.
+    Description shown = coded.values();
+    for (int variant = 0; variant < (shown.affiliation() == null ? 2 : 1); variant++) {
+      Description stated = variant == 0 ? shown : shown.withValue(Field.AFFILIATION, Affiliation.UNKNOWN);
+      StoredFacts predicted =
+          new StoredFacts(TrackFacts.NONE, time, coded.source(), stated, stream.precision.toMillis(time));
+      int reportContext = 4 * context + variant + 2 * Quantizers.toBit(shown.affiliation() == null);
+      if (selectPart(Part.IS_ONE_REPORT, reportContext).codeFlag(stored.equals(predicted))) {
+        return predicted;
+      }
+    }
+    TrackFacts facts = stored.facts();
+    List<SourceFacts> actualSources = facts.sources();
     List<SourceFacts> previousSources = isFirst ? List.of() : previous.facts().sources();
     int count =
         selectPart(Part.SOURCE_COUNT, previousSources.size()).codeCount(actualSources.size());
@@ -111,12 +125,12 @@ final class FactsCoder {
               actual,
               key,
               base == null ? NO_SOURCE : base,
-              coded.values(),
+              shown,
               stream.precision.toMillis(time),
               context));
     }
     return StoredFacts.of(
-        codeRemainder(stored.facts(), previous.facts(), coded.decisions())
+        codeRemainder(facts, previous.facts(), coded.decisions())
             .withSources(List.copyOf(sources)),
         time);
   }
@@ -271,7 +285,7 @@ final class FactsCoder {
   }
 
   private String codeSharedText(String text) {
-    return sharedTextCoder.codeText(text, -1).intern();
+    return sharedTextCoder.codeInternedText(text, -1);
   }
 
   private ValueModel selectPart(Part part, int context) {

@@ -4,33 +4,37 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.agrona.collections.IntArrayList;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
 
 /**
- * The states of one frame in the order of coding: updates by slot, then new tracks by id. A decoder
- * uses {@link #EMPTY}, which returns placeholders for the coders to ignore.
+ * The header of one frame, and its states in the order of coding: updates by slot, then new tracks
+ * by id. A decoder uses {@link #EMPTY}, which returns placeholders for the coders to ignore.
  */
 final class FramePlan {
   /** Numbers with a common prefix ascend in this order, which makes their differences small. */
   static final Comparator<String> ID_ORDER =
-      Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+      (first, second) ->
+          first.length() == second.length() ? first.compareTo(second) : first.length() - second.length();
 
-  static final FramePlan EMPTY = new FramePlan(List.of(), new TrackDictionary());
+  static final FramePlan EMPTY = new FramePlan(List.of(), new TrackDictionary(null));
 
   private static final TrackState PLACEHOLDER =
       new TrackState("", 0, 0, 0, new Observation(0, 0, 0, 0, 0, 0), Attributes.NONE, false);
 
+  // The header, which an encoder sets. StreamState describes the fields.
+  StreamState.Model model = StreamState.Model.FAST;
+  long time;
+  int extraMillis;
+  int group;
+
   private final TrackState[] states;
 
-  /** For each update, its slot in the high half and its index in the low half. */
+  /** For each state, its slot or -1 in the high half, and its index in the low half. */
   private final long[] keys;
 
   private final int updateCount;
-  private final List<TrackState> newStates = new ArrayList<>();
   private final long[] times;
 
   FramePlan(List<TrackState> frameStates, TrackDictionary dictionary) {
@@ -51,71 +55,71 @@ final class FramePlan {
         dictionary.prefetchSlot((int) slot);
       }
     }
-    int keyCount = 0;
+    List<Integer> newIndexes = new ArrayList<>();
     for (int index = 0; index < states.length; index++) {
       int slot = slotIndex.findSlot(states[index].id());
       if (slot >= 0) {
-        keys[keyCount++] = (long) slot << 32 | index;
+        keys[index - newIndexes.size()] = (long) slot << 32 | index;
       } else {
-        newStates.add(states[index]);
+        newIndexes.add(index);
       }
     }
-    updateCount = keyCount;
-    Arrays.sort(keys, 0, keyCount);
-    newStates.sort(Comparator.comparing(TrackState::id, ID_ORDER));
+    updateCount = states.length - newIndexes.size();
+    Arrays.sort(keys, 0, updateCount);
+    newIndexes.sort((first, second) -> ID_ORDER.compare(states[first].id(), states[second].id()));
+    for (int index = updateCount; index < keys.length; index++) {
+      keys[index] = -1L << 32 | newIndexes.get(index - updateCount);
+    }
   }
 
   int getUpdateCount() {
     return updateCount;
   }
 
-  int getSlot(int updateIndex) {
-    return updateIndex < updateCount ? (int) (keys[updateIndex] >>> 32) : -1;
+  /** Returns the number of states of new tracks, their updates included. */
+  int getNewStateCount() {
+    return states.length - updateCount;
   }
 
-  TrackState getUpdate(int updateIndex) {
-    return updateIndex < updateCount ? states[(int) keys[updateIndex]] : PLACEHOLDER;
+  /** Returns the index in the encoder's argument of the state that is coded at {@code rank}. */
+  int getIndex(int rank) {
+    return (int) keys[rank];
   }
 
-  /** Returns the number of updates from {@code updateIndex} that have the same slot. */
-  int countUpdates(int updateIndex) {
-    int endIndex = updateIndex + 1;
-    while (endIndex < updateCount && getSlot(endIndex) == getSlot(updateIndex)) {
-      endIndex++;
+  int getSlot(int rank) {
+    return rank < keys.length ? (int) (keys[rank] >> 32) : -1;
+  }
+
+  TrackState getState(int rank) {
+    return rank < keys.length ? states[getIndex(rank)] : PLACEHOLDER;
+  }
+
+  /** Returns the number of states from {@code rank} that belong to one track. */
+  int countStates(int rank) {
+    int end = rank + 1;
+    while (end < keys.length
+        && getSlot(end) == getSlot(rank)
+        && (rank < updateCount || getState(end).id().equals(getState(rank).id()))) {
+      end++;
     }
-    return endIndex - updateIndex;
+    return end - rank;
   }
 
   boolean hasOnlyDrops() {
-    return updateCount > 0
-        && IntStream.range(0, updateCount).allMatch(index -> getUpdate(index).dropped());
-  }
-
-  IntArrayList getChangedSlots() {
-    IntArrayList slots = new IntArrayList(updateCount, -1);
-    for (int index = 0; index < updateCount; index += countUpdates(index)) {
-      slots.addInt(getSlot(index));
+    int dropCount = 0;
+    while (dropCount < updateCount && getState(dropCount).dropped()) {
+      dropCount++;
     }
-    return slots;
+    return dropCount > 0 && dropCount == updateCount;
   }
 
-  /** Returns the number of states of new tracks, their updates included. */
-  int getNewStateCount() {
-    return newStates.size();
-  }
-
-  TrackState getNewState(int newIndex) {
-    return newIndex < newStates.size() ? newStates.get(newIndex) : PLACEHOLDER;
-  }
-
-  /** Returns the number of new states from {@code newIndex} that have the same id. */
-  int countNewStates(int newIndex) {
-    int endIndex = newIndex + 1;
-    while (endIndex < newStates.size()
-        && newStates.get(endIndex).id().equals(newStates.get(newIndex).id())) {
-      endIndex++;
+  int[] getChangedSlots() {
+    int[] slots = new int[updateCount];
+    int count = 0;
+    for (int rank = 0; rank < updateCount; rank += countStates(rank)) {
+      slots[count++] = getSlot(rank);
     }
-    return endIndex - newIndex;
+    return count == updateCount ? slots : Arrays.copyOf(slots, count);
   }
 
   /** Returns the 7/8 quantile of the times, which a few wrong sensor clocks do not move. */

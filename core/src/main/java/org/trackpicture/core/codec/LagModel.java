@@ -2,26 +2,29 @@ package org.trackpicture.core.codec;
 
 import org.trackpicture.core.track.RoundingSteps;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
 /**
- * Estimates the time from an observation until the sender has it, relative to the frame times. It
- * depends on the sensor and on the path through the cluster, so tracks with the same owner, domain
- * and kind of id share an estimate. Times are in {@link Ticks}.
+ * Estimates the milliseconds from an observation until the sender has it, relative to the frame
+ * times. They depend on the sensor and on the path through the cluster, so tracks with the same
+ * owner, domain and kind of id share an estimate.
  */
-final class LagModel implements LearnedState {
-  private static final int CLASS_COUNT = 512;
-  private static final int FRACTION_BITS = 8;
+final class LagModel {
+  static final int CLASS_BITS = 9;
+
+  private static final int CLASS_COUNT = 1 << CLASS_BITS;
+  private static final int FRACTION_BITS = 6;
   private static final int MAX_SAMPLE_COUNT = 512;
-  private static final int MAX_LAG = 1 << 28;
+  private static final int MAX_LAG = 1 << 29;
 
-  private final int[] lags = new int[CLASS_COUNT];
+  /** A class without samples uses the estimate that was updated last, which has this index. */
+  private static final int LAST_LAG = 0;
 
-  /** A class without samples uses the estimate that was updated last. */
-  private final int[] sampleCounts = new int[CLASS_COUNT];
+  /** After the last lag, the lag and the sample count of each class. */
+  private final int[] values;
 
-  private int lastLag;
+  LagModel(StreamState stream) {
+    values = stream.createLearnedArray(1 + 2 * CLASS_COUNT, 0);
+  }
 
   /** A home track's id has a slash, and its reports are usually not forwarded. */
   static int getLagClass(TrackState state) {
@@ -35,31 +38,20 @@ final class LagModel implements LearnedState {
     return lagClass ^ ((int) ((steps.bits() * 0x9E3779B97F4A7C15L) >>> 60) << 3);
   }
 
-  @Override
-  public void writeTo(ByteWriter writer) {
-    LearnedState.wrapArray(lags, 0).writeTo(writer.writeSigned(lastLag));
-    LearnedState.wrapArray(sampleCounts, 0).writeTo(writer);
-  }
-
-  @Override
-  public void readFrom(ByteReader reader) {
-    lastLag = (int) reader.readSigned();
-    LearnedState.wrapArray(lags, 0).readFrom(reader);
-    LearnedState.wrapArray(sampleCounts, 0).readFrom(reader);
-  }
-
   int getLag(int lagClass) {
-    return (sampleCounts[lagClass] == 0 ? lastLag : lags[lagClass]) >> FRACTION_BITS;
+    return getScaledLag(lagClass) >> FRACTION_BITS;
   }
 
-  /** Learns that an observation was {@code error} ticks older than the estimate implied. */
+  /** Learns that an observation was {@code error} older than the estimate implied. */
   void addError(int lagClass, int error) {
-    int sampleCount = sampleCounts[lagClass];
-    long lag = sampleCount == 0 ? lastLag : lags[lagClass];
-    lastLag =
-        Quantizers.limitMagnitude(
-            lag + ((long) error << FRACTION_BITS) / (sampleCount + 4), MAX_LAG);
-    lags[lagClass] = lastLag;
-    sampleCounts[lagClass] = Math.min(MAX_SAMPLE_COUNT, sampleCount + 1);
+    int sampleCount = values[2 * lagClass + 2];
+    int lag = getScaledLag(lagClass) + (error << FRACTION_BITS) / (sampleCount + 4);
+    values[LAST_LAG] = Quantizers.limitMagnitude(lag, MAX_LAG);
+    values[2 * lagClass + 1] = values[LAST_LAG];
+    values[2 * lagClass + 2] = Math.min(MAX_SAMPLE_COUNT, sampleCount + 1);
+  }
+
+  private int getScaledLag(int lagClass) {
+    return values[values[2 * lagClass + 2] == 0 ? LAST_LAG : 2 * lagClass + 1];
   }
 }

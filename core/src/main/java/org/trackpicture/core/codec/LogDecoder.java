@@ -24,7 +24,7 @@ public final class LogDecoder {
   }
 
   private LogDecoder(Precision precision, TrackDictionary dictionary) {
-    stream = TrackStream.createForLog(precision, false, dictionary);
+    stream = new TrackStream(precision, dictionary, null);
     decoder = new TrackDecoder(stream);
   }
 
@@ -60,14 +60,14 @@ public final class LogDecoder {
   /** Returns an independent decoder in the same state. It copies only arrays. */
   public LogDecoder createCopy() {
     LogDecoder copy =
-        new LogDecoder(stream.getState().precision, stream.getDictionary().createCopy());
+        new LogDecoder(stream.precision, stream.dictionary.createCopy());
     copy.stream.readModels(new ByteReader(stream.writeModels(new ByteWriter()).toByteArray()));
     return copy;
   }
 
   /** Returns the slots and the models: all that a copy needs apart from {@link #getStates}. */
   public byte[] saveState() {
-    TrackDictionary dictionary = stream.getDictionary();
+    TrackDictionary dictionary = stream.dictionary;
     ByteWriter writer = new ByteWriter().writeUnsigned(dictionary.getSlotCount());
     // Runs of consecutive slots: only the tracks that began or ended since the start break them.
     int[] slots = dictionary.sortSlots();
@@ -87,16 +87,16 @@ public final class LogDecoder {
 
   /** Returns a decoder that starts from this one's live tracks alone. */
   public LogDecoder createRestarted() {
-    return new LogDecoder(stream.getState().precision, stream.getDictionary().createSortedCopy());
+    return new LogDecoder(stream.precision, stream.dictionary.createSortedCopy());
   }
 
   /** Returns the sum of {@code getTerm} over the live tracks. */
   public long sumStates(ToLongFunction<TrackState> getTerm) {
-    return stream.getDictionary().sumStates(getTerm);
+    return stream.dictionary.sumStates(getTerm);
   }
 
   /** Returns the last state of each live track. */
   public List<TrackState> getStates() {
-    return stream.getDictionary().getStates();
+    return stream.dictionary.getStates();
   }
 }

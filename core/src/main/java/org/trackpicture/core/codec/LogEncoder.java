@@ -2,6 +2,7 @@ package org.trackpicture.core.codec;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.ToLongFunction;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
@@ -18,8 +19,8 @@ public final class LogEncoder {
   }
 
   private LogEncoder(Precision precision, TrackDictionary dictionary) {
-    stream = TrackStream.createForLog(precision, true, dictionary);
-    encoder = new TrackEncoder(stream, precision);
+    stream = new TrackStream(precision, dictionary, null);
+    encoder = new TrackEncoder(stream, StreamState.Model.SMALL);
   }
 
   /** See {@link TrackEncoder#encodeFrame(List)}. */
@@ -27,14 +28,28 @@ public final class LogEncoder {
     return encoder.encodeFrame(states);
   }
 
+  /** {@code orderSink} gets the index of each of {@code states}, in the order of their decoding. */
+  public byte[] encodeFrame(List<TrackState> states, IntConsumer orderSink) {
+    FramePlan plan = new FramePlan(states, stream.dictionary);
+    for (int rank = 0; rank < states.size(); rank++) {
+      orderSink.accept(plan.getIndex(rank));
+    }
+    return encoder.encodePlan(plan);
+  }
+
+  /** Frees what the models have learned, which after many first states is about 100 KB. */
+  public void resetModels() {
+    stream.resetModels();
+  }
+
   /** Returns an encoder that starts from this one's live tracks alone. */
   public LogEncoder createRestarted() {
-    return new LogEncoder(stream.getState().precision, stream.getDictionary().createSortedCopy());
+    return new LogEncoder(stream.precision, stream.dictionary.createSortedCopy());
   }
 
   /** Returns the sum of {@code getTerm} over the live tracks. */
   public long sumStates(ToLongFunction<TrackState> getTerm) {
-    return stream.getDictionary().sumStates(getTerm);
+    return stream.dictionary.sumStates(getTerm);
   }
 
   public int getSlotCount() {

@@ -20,9 +20,6 @@ final class Logistic {
 
   private static final int MAX_ERROR_SUM = 2000;
 
-  /** A prior counts as about a hundred samples. */
-  private static final int PRIOR_ERROR_SUM = 24;
-
   private static final char[] PROBABILITIES = new char[2 * MAX_LOG_ODDS + 1];
 
   // Learning rates by error sum. A secondary context has few samples, so it starts more slowly.
@@ -49,6 +46,18 @@ final class Logistic {
     return result;
   }
 
+  /** Codes {@code bit} with the sum of the weights at {@code index} of two rows. */
+  static int codeBit(RangeCoder coder, int[] primaryRow, int[] secondaryRow, int index, int bit) {
+    int first = primaryRow[index];
+    int second = secondaryRow[index];
+    int probability = toProbability((first >> ERROR_SUM_BITS) + (second >> ERROR_SUM_BITS));
+    int result = coder.codeBit(bit, probability);
+    int error = (result << PROBABILITY_BITS) - probability;
+    primaryRow[index] = updateWeight(first, error, PRIMARY_RATES);
+    secondaryRow[index] = updateWeight(second, error, SECONDARY_RATES);
+    return result;
+  }
+
   /** Codes {@code bit} with the sum of three weights, of which the first is the primary one. */
   static int codeBit(
       RangeCoder coder, int[] weights, int firstIndex, int secondIndex, int thirdIndex, int bit) {
@@ -64,30 +73,6 @@ final class Logistic {
     weights[secondIndex] = updateWeight(second, error, SECONDARY_RATES);
     weights[thirdIndex] = updateWeight(third, error, SECONDARY_RATES);
     return result;
-  }
-
-  /** Codes {@code bit} with the sum of the weights at {@code indexes}. */
-  static int codeBit(RangeCoder coder, int[] weights, int[] indexes, int bit) {
-    int logOdds = 0;
-    for (int index : indexes) {
-      logOdds += weights[index] >> ERROR_SUM_BITS;
-    }
-    int probability = toProbability(logOdds);
-    int result = coder.codeBit(bit, probability);
-    int error = (result << PROBABILITY_BITS) - probability;
-
-    for (int index : indexes) {
-      weights[index] = updateWeight(weights[index], error, SECONDARY_RATES);
-    }
-    return result;
-  }
-
-  /** Returns a weight for {@code probability}, with the learning rate of one that has samples. */
-  static int createWeight(double probability) {
-    double logOdds = StrictMath.log(probability / (1 - probability));
-    double limited = Quantizers.limitReal(logOdds, MAX_LOG_ODDS >> LOG_ODDS_FRACTION_BITS);
-    return (int) (limited * (1 << WEIGHT_FRACTION_BITS)) << ERROR_SUM_BITS
-        | PRIOR_ERROR_SUM << ERROR_SUM_FRACTION_BITS;
   }
 
   /** Returns the probability of a 1, as a fraction of 2^16. */

@@ -1,51 +1,34 @@
 package org.trackpicture.core.codec;
 
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.LongStream;
+import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
- * Codes a pair of epoch and owner as its rank among the recently coded pairs. It also remembers
- * which pairs a track has left: after a takeover, the other tracks of that pair will follow.
+ * Codes a pair of epoch and owner. It is usually the newest of the track's shard. Any other is
+ * coded as its rank among the recent ones.
  */
-final class OwnershipCoder implements LearnedState {
-  private static final int MAX_RECENT_COUNT = 63;
+final class OwnershipCoder {
+  private static final int RECENT_COUNT = 63;
+
+  private enum Field {
+    IS_NEWEST,
+    RANK,
+    EPOCH,
+    OWNER
+  }
 
   private final ValueModel model;
-  private final long[] recentPairs = new long[MAX_RECENT_COUNT];
-  private final long[] replacedPairs = new long[64];
-  private int recentCount;
+
+  // Each pair takes two ints.
+  private final int[] newestPairs;
+  private final int[] recentPairs;
 
   OwnershipCoder(StreamState stream) {
     model = stream.createModel();
-    Arrays.fill(replacedPairs, -1);
-    stream.learnedStates.add(this);
-  }
-
-  @Override
-  public void writeTo(ByteWriter writer) {
-    writePairs(Arrays.stream(recentPairs, 0, recentCount), writer);
-    writePairs(Arrays.stream(replacedPairs).filter(pair -> pair != -1), writer);
-  }
-
-  private static void writePairs(LongStream pairs, ByteWriter writer) {
-    writer.writeList(pairs.boxed().toList(), (pair, output) -> output.writeSigned(pair));
-  }
-
-  @Override
-  public void readFrom(ByteReader reader) {
-    List<Long> pairs = reader.readList(ByteReader::readSigned);
-    if (pairs.size() > MAX_RECENT_COUNT) {
-      throw new MalformedDataException(pairs.size() + " recent pairs exceed " + MAX_RECENT_COUNT);
-    }
-    pairs.forEach(pair -> recentPairs[recentCount++] = pair);
-    reader
-        .readList(ByteReader::readSigned)
-        .forEach(pair -> replacedPairs[getHashIndex(pair)] = pair);
+    ShardMap shardMap = stream.dictionary.shardMap;
+    newestPairs = stream.createLearnedArray(shardMap == null ? 2 : 2 * shardMap.getShardCount(), 0);
+    recentPairs = stream.createLearnedArray(2 * RECENT_COUNT, 0);
   }
 
   static long getPair(TrackState state) {
@@ -60,44 +43,53 @@ final class OwnershipCoder implements LearnedState {
     return (int) pair;
   }
 
-  boolean wasReplaced(long pair) {
-    return replacedPairs[getHashIndex(pair)] == pair;
+  /** Returns whether another track of {@code shard} has moved on from {@code pair}. */
+  boolean isOutdated(long pair, int shard) {
+    return getEpoch(pair) < newestPairs[2 * shard];
   }
 
-  long codeReplacement(long pair, long previousPair) {
-    replacedPairs[getHashIndex(previousPair)] = previousPair;
-    return codePair(pair, -1);
-  }
-
-  long codePair(long pair, int context) {
+  /** {@code context} is the class of a new track's id, or negative for a change. */
+  long codePair(long pair, int shard, int context) {
+    long newest = loadPair(newestPairs, shard);
+    if (selectField(Field.IS_NEWEST, Math.min(0, context)).codeFlag(pair == newest)) {
+      return newest;
+    }
     int rank = 0;
-    while (rank < recentCount && recentPairs[rank] != pair) {
+    while (rank < RECENT_COUNT && loadPair(recentPairs, rank) != pair) {
       rank++;
     }
-    long symbol = model.selectContext(context + 3).codeUnsigned(rank == recentCount ? 0 : rank + 1);
-    if (symbol < 0 || symbol > recentCount) {
-      throw new MalformedDataException("ownership rank " + symbol + " exceeds " + recentCount);
+    rank = selectField(Field.RANK, context).codeCount(rank == RECENT_COUNT ? 0 : rank + 1) - 1;
+    if (rank >= RECENT_COUNT) {
+      throw new MalformedDataException("ownership rank " + rank + " exceeds " + RECENT_COUNT);
     }
-    long result;
-    if (symbol == 0) {
-      int epoch = (int) model.selectContext(0).codeSigned(getEpoch(pair));
-      result = toPair(epoch, (int) model.selectContext(1).codeSigned(getOwnerId(pair)));
-      recentCount = Math.min(MAX_RECENT_COUNT, recentCount + 1);
-      rank = recentCount - 1;
-    } else {
-      rank = (int) symbol - 1;
-      result = recentPairs[rank];
+    long result =
+        rank >= 0
+            ? loadPair(recentPairs, rank)
+            : toPair(
+                getEpoch(newest) + (int) selectField(Field.EPOCH, 0).codeSigned(getEpoch(pair) - getEpoch(newest)),
+                (int) selectField(Field.OWNER, 0).codeSigned(getOwnerId(pair)));
+    System.arraycopy(recentPairs, 0, recentPairs, 2, 2 * (rank >= 0 ? rank : RECENT_COUNT - 1));
+    storePair(recentPairs, 0, result);
+    if (!isOutdated(result, shard)) {
+      storePair(newestPairs, shard, result);
     }
-    System.arraycopy(recentPairs, 0, recentPairs, 1, rank);
-    recentPairs[0] = result;
     return result;
+  }
+
+  private static long loadPair(int[] pairs, int index) {
+    return toPair(pairs[2 * index], pairs[2 * index + 1]);
+  }
+
+  private static void storePair(int[] pairs, int index, long pair) {
+    pairs[2 * index] = getEpoch(pair);
+    pairs[2 * index + 1] = getOwnerId(pair);
   }
 
   private static long toPair(int epoch, int ownerId) {
     return (long) epoch << 32 | Integer.toUnsignedLong(ownerId);
   }
 
-  private static int getHashIndex(long pair) {
-    return (int) ((pair * 0x9E3779B97F4A7C15L) >>> 58);
+  private ValueModel selectField(Field field, int context) {
+    return model.selectContext(Quantizers.combineContexts(context, field.ordinal()));
   }
 }

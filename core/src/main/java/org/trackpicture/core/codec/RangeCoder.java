@@ -30,21 +30,13 @@ final class RangeCoder {
 
   private long range;
 
-  RangeCoder(boolean encoding) {
-    this.encoding = encoding;
-  }
-
   boolean isEncoding() {
     return encoding;
   }
 
-  /** Makes a decoder an encoder, between two frames. */
-  void switchToEncoding() {
-    encoding = true;
-  }
-
   /** Starts a frame. {@code buffer} is the input, or the initial output buffer. */
-  void startCoding(byte[] buffer) {
+  void startCoding(boolean encoding, byte[] buffer) {
+    this.encoding = encoding;
     bytes = buffer;
     offset = 0;
     range = 1L << STATE_BITS;
@@ -100,6 +92,34 @@ final class RangeCoder {
   void codeFrequencies(int start, int end, int bitCount) {
     long unit = range >>> bitCount;
     narrowInterval(unit * start, unit * (end - start));
+  }
+
+  /**
+   * Codes a symbol below {@code symbolCount}, which is at least 15. The low halves of {@code table}
+   * hold the cumulative frequency before each symbol, from {@code offset}, and then the total.
+   */
+  int codeSymbol(int[] table, int offset, int symbol, int symbolCount) {
+    int index = encoding ? offset + symbol : findSymbol(table, offset, symbolCount);
+    codeFrequencies((char) table[index], (char) table[index + 1], PROBABILITY_BITS);
+    return index - offset;
+  }
+
+  /** The binary search among the first 16 symbols has no branch. */
+  private int findSymbol(int[] table, int offset, int symbolCount) {
+    int frequency = peekFrequency(PROBABILITY_BITS);
+    int index = offset + (~(frequency - (char) table[offset + 8]) >> 31 & 8);
+    index += ~(frequency - (char) table[index + 4]) >> 31 & 4;
+    index += ~(frequency - (char) table[index + 2]) >> 31 & 2;
+    index += ~(frequency - (char) table[index + 1]) >>> 31;
+    for (; index >= offset + 15; index++) {
+      if (index == offset + symbolCount) {
+        throw new MalformedDataException("track frame has no symbol for frequency " + frequency);
+      }
+      if (frequency < (char) table[index + 1]) {
+        break;
+      }
+    }
+    return index;
   }
 
   /** Codes the low {@code bitCount} bits of {@code value} at a cost of one bit each. */

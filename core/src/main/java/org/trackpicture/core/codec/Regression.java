@@ -1,130 +1,190 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.Quantizers.limitReal;
-import static org.trackpicture.core.codec.StudentDistribution.computeInverseRoot;
-import static org.trackpicture.core.codec.StudentDistribution.getCumulativeProbability;
-import static org.trackpicture.core.codec.StudentDistribution.getDensity;
+import java.util.Arrays;
 
 /**
  * Predicts the mean and the scale of a value as two weighted sums of features. Each context has its
- * own weights, which learn by gradient descent on the code length under a {@link
- * StudentDistribution}. A stream thus finds the filter gains that suit its sensors.
+ * own weights, which learn by recursive maximum likelihood. A stream thus finds the filter gains
+ * that suit its sensors.
+ *
+ * <p>The likelihood is that of Student's t with 2 degrees of freedom. Its heavy tails keep a
+ * manoeuvre from disturbing an estimate, and it needs only a square root, which is exact on every
+ * JVM.
  */
 final class Regression {
-  static final int FEATURE_COUNT = 7;
+  private static final int FEATURE_COUNT = 6;
 
-  // The offsets in a row, which starts with its key. A weight is the bits of a float.
-  private static final int SAMPLE_COUNT = 1;
-  private static final int MEAN_WEIGHTS = 2;
+  // The offsets in a row. A weight is the bits of a float.
+  private static final int SAMPLE_COUNT = 0;
+  private static final int MEAN_WEIGHTS = 1;
   private static final int SCALE_WEIGHTS = MEAN_WEIGHTS + FEATURE_COUNT;
-  private static final int ROW_SIZE = SCALE_WEIGHTS + FEATURE_COUNT;
 
-  private static final double MIN_SCALE = 0.02;
-  private static final double MAX_SCALE = 1 << 24;
+  /** For each weight, its covariances with those of its half, minus the initial ones. */
+  private static final int COVARIANCES = SCALE_WEIGHTS + FEATURE_COUNT;
+
+  private static final int ROW_SIZE = COVARIANCES + 2 * FEATURE_COUNT * FEATURE_COUNT;
+
+  private static final float MIN_SCALE = 0.02f;
   private static final double MIN_SCALE_WEIGHT = 1e-4;
-  private static final double MAX_WEIGHT = 1e6;
+  private static final double MAX_MAGNITUDE = 1e3;
 
   /** Larger errors, in scales, would lose the probability's digits. */
   private static final double MAX_ERROR = 50;
 
-  // The rate falls with the square root of the sample count.
-  private static final double LEARNING_RATE = 1.5;
-  private static final int PRIOR_SAMPLE_COUNT = 8;
+  /**
+   * Learning takes far longer than predicting. The interval between learned samples therefore
+   * doubles each time that this many have been learned, up to a limit.
+   */
+  private static final int SAMPLES_PER_DOUBLING = 512;
 
-  /** From this count the learning rate is constant, and only some samples are learned. */
-  private static final int STEADY_SAMPLE_COUNT = 8192;
+  private static final int MAX_SAMPLING_INTERVAL = 128;
+  private static final int MAX_SAMPLE_COUNT = SAMPLES_PER_DOUBLING * MAX_SAMPLING_INTERVAL;
 
-  private static final int STEADY_SAMPLING_INTERVAL = 4;
+  /**
+   * How one half of the weights learns.
+   *
+   * @param variance that of an initial weight
+   * @param drift the variance by which a weight may change per learned sample
+   */
+  private record Prior(int offset, double variance, double drift) {}
 
-  /** The caller sets the features before {@link #predictValue}. */
-  final double[] meanFeatures = new double[FEATURE_COUNT];
+  private static final Prior MEAN_PRIOR = new Prior(MEAN_WEIGHTS, 0.15, 2e-6);
+  private static final Prior SCALE_PRIOR = new Prior(SCALE_WEIGHTS, 1, 1.5e-4);
 
-  /** These must not be negative. */
-  final double[] scaleFeatures = new double[FEATURE_COUNT];
+  private final RowTable table;
+  private final double[] initialWeights;
 
-  private final ContextTable table;
-  private final int[] initialRow = new int[ROW_SIZE];
-  private int[] rows = initialRow;
-  private int row;
-  private double mean;
-  private double scale;
+  /** The features of a value that will be learned, at the offsets of their weights. */
+  private final float[] features = new float[COVARIANCES];
 
-  Regression(StreamState stream, double[] initialMeanWeights, double[] initialScaleWeights) {
-    table = stream.createTable(ROW_SIZE);
+  private final double[] gains = new double[FEATURE_COUNT];
+  private int[] row = {};
+  private boolean isLearning;
+
+  /** {@code initialWeights} are those of the mean, and then those of the scale. */
+  Regression(StreamState stream, int contextCount, double[] initialWeights) {
+    table = new RowTable(stream, contextCount, ROW_SIZE);
+    this.initialWeights = initialWeights;
+  }
+
+  /** Precedes the prediction of each value. */
+  void selectContext(int context) {
+    row = table.getRow(context);
+    int sampleCount = row[SAMPLE_COUNT]++;
+    isLearning = (sampleCount & (Integer.highestOneBit(sampleCount / SAMPLES_PER_DOUBLING | 1) - 1)) == 0;
+    if (isLearning) {
+      startLearning(context, sampleCount);
+    }
+  }
+
+  /** The features are parameters, because a loop over an array would take far longer. */
+  float predictMean(float f0, float f1, float f2, float f3, float f4, float f5) {
+    return sumFeatures(MEAN_WEIGHTS, f0, f1, f2, f3, f4, f5);
+  }
+
+  /** The features must not be negative. */
+  float predictScale(float f0, float f1, float f2, float f3, float f4, float f5) {
+    return MIN_SCALE + sumFeatures(SCALE_WEIGHTS, f0, f1, f2, f3, f4, f5);
+  }
+
+  /** Learns that a value, rounded to {@code step}, exceeded its predicted mean by {@code error}. */
+  void learnError(float error, float scale, float step) {
+    if (isLearning) {
+      updateWeights(error, scale, step);
+    }
+  }
+
+  private float sumFeatures(int offset, float f0, float f1, float f2, float f3, float f4, float f5) {
+    if (isLearning) {
+      System.arraycopy(new float[] {f0, f1, f2, f3, f4, f5}, 0, features, offset, FEATURE_COUNT);
+    }
+    return (getReal(offset) * f0 + getReal(offset + 1) * f1)
+        + (getReal(offset + 2) * f2 + getReal(offset + 3) * f3)
+        + (getReal(offset + 4) * f4 + getReal(offset + 5) * f5);
+  }
+
+  private void startLearning(int context, int sampleCount) {
+    for (int index = 0; sampleCount == 0 && index < initialWeights.length; index++) {
+      setReal(MEAN_WEIGHTS + index, initialWeights[index]);
+    }
+    if (sampleCount > MAX_SAMPLE_COUNT) {
+      row[SAMPLE_COUNT] -= MAX_SAMPLING_INTERVAL;
+    }
+    if (sampleCount > 2 * SAMPLES_PER_DOUBLING) {
+      table.markFrequent(context);
+    }
+  }
+
+  private void updateWeights(double error, double scale, double step) {
+    double halfWidth = 0.5 * step / scale + 0.01;
+    double maxError = halfWidth + MAX_ERROR;
+    double low = Math.max(-maxError, Math.min(maxError, error / scale)) - halfWidth;
+    double high = low + 2 * halfWidth;
+    double lowRoot = 1 / Math.sqrt(1 + low * low);
+    double highRoot = 1 / Math.sqrt(1 + high * high);
+    // The densities at the ends of the step, relative to its probability.
+    double probability = high * highRoot - low * lowRoot;
+    double lowDensity = lowRoot * lowRoot * lowRoot / probability;
+    double highDensity = highRoot * highRoot * highRoot / probability;
+    // Rounding lowers the information of a sample.
+    double precision = 1 / (scale * scale + 0.2 * step * step);
+    computeGains(MEAN_PRIOR, 0.7 * precision, (lowDensity - highDensity) / scale);
     for (int index = 0; index < FEATURE_COUNT; index++) {
-      setWeight(MEAN_WEIGHTS + index, initialMeanWeights[index]);
-      setWeight(SCALE_WEIGHTS + index, initialScaleWeights[index]);
+      int offset = MEAN_WEIGHTS + index;
+      setReal(offset, getReal(offset) + gains[index]);
+      // A weight of the scale changes by a factor, so it stays positive.
+      features[SCALE_WEIGHTS + index] *= (float) (getReal(offset + FEATURE_COUNT) / scale);
     }
-  }
-
-  void predictValue(int context) {
-    rows = table.reserveRows();
-    row = table.findRow(context << 1 | 1);
-    if (rows[row + SAMPLE_COUNT] == 0) {
-      System.arraycopy(initialRow, MEAN_WEIGHTS, rows, row + MEAN_WEIGHTS, 2 * FEATURE_COUNT);
-    }
-    double meanSum = 0;
-    double scaleSum = MIN_SCALE;
+    computeGains(SCALE_PRIOR, 0.7 * scale * scale * precision, low * lowDensity - high * highDensity);
     for (int index = 0; index < FEATURE_COUNT; index++) {
-      meanSum += getWeight(MEAN_WEIGHTS + index) * meanFeatures[index];
-      scaleSum += getWeight(SCALE_WEIGHTS + index) * scaleFeatures[index];
+      int offset = SCALE_WEIGHTS + index;
+      double factor = 1 + Quantizers.limitReal((float) gains[index], 0.5f);
+      setReal(offset, Math.max(MIN_SCALE_WEIGHT, getReal(offset) * factor));
     }
-    mean = limitReal(meanSum, MAX_SCALE);
-    scale = limitReal(scaleSum, MAX_SCALE);
   }
 
-  double getMean() {
-    return mean;
-  }
-
-  double getScale() {
-    return scale;
-  }
-
-  /** Learns that the predicted value, rounded to {@code step}, was {@code value}. */
-  void learnValue(double value, double step) {
-    int sampleCount = ++rows[row + SAMPLE_COUNT];
-    if (sampleCount >= STEADY_SAMPLE_COUNT + STEADY_SAMPLING_INTERVAL) {
-      rows[row + SAMPLE_COUNT] = STEADY_SAMPLE_COUNT;
-    } else if (sampleCount > STEADY_SAMPLE_COUNT) {
+  /** One step of a Kalman filter, for a sample with Fisher's {@code information} and {@code score}. */
+  private void computeGains(Prior prior, double information, double score) {
+    int offset = prior.offset();
+    int matrix = COVARIANCES + (offset - MEAN_WEIGHTS) * FEATURE_COUNT;
+    double variance = 0;
+    for (int first = 0, index = matrix; first < FEATURE_COUNT; first++) {
+      double sum = prior.variance() * features[offset + first];
+      for (int second = 0; second < FEATURE_COUNT; second++) {
+        sum += getReal(index++) * features[offset + second];
+      }
+      gains[first] = sum;
+      variance += sum * features[offset + first];
+    }
+    if (!(variance >= 0 && variance < Float.MAX_VALUE)) {
+      // Absurd features have cost the covariances their digits.
+      Arrays.fill(row, matrix, matrix + FEATURE_COUNT * FEATURE_COUNT, 0);
+      Arrays.fill(gains, 0);
       return;
     }
-    double inverseScale = 1 / scale;
-    double halfWidth = 0.5 * step * inverseScale + 0.01;
-    double error = limitReal((value - mean) * inverseScale, halfWidth + MAX_ERROR);
-    double low = error - halfWidth;
-    double high = error + halfWidth;
-    double lowRoot = computeInverseRoot(low);
-    double highRoot = computeInverseRoot(high);
-    double probability =
-        getCumulativeProbability(high, highRoot) - getCumulativeProbability(low, lowRoot);
-    double rate = LEARNING_RATE / (probability * Math.sqrt(sampleCount + PRIOR_SAMPLE_COUNT));
-    // Normalizing the gradient makes the rate independent of the units.
-    double squareSum = 2 * scale * scale + 0.1 * step * step;
-    for (double feature : meanFeatures) {
-      squareSum += feature * feature;
-    }
-    double meanGain = rate * (getDensity(lowRoot) - getDensity(highRoot)) * scale / squareSum;
-    double scaleGain =
-        limitReal(rate * (low * getDensity(lowRoot) - high * getDensity(highRoot)), 0.9)
-            * inverseScale;
-    for (int index = 0; index < FEATURE_COUNT; index++) {
-      setWeight(
-          MEAN_WEIGHTS + index, getWeight(MEAN_WEIGHTS + index) + meanGain * meanFeatures[index]);
-      // A weight changes by a factor, so it stays positive.
-      double weight = getWeight(SCALE_WEIGHTS + index);
-      weight *= 1 + scaleGain * weight * scaleFeatures[index];
-      if (weight > MIN_SCALE_WEIGHT && weight < MAX_WEIGHT) {
-        setWeight(SCALE_WEIGHTS + index, weight);
+    double factor = 1 / (1 + information * variance);
+    for (int first = 0, index = matrix; first < FEATURE_COUNT; first++) {
+      double gain = information * factor * gains[first];
+      for (int second = 0; second < FEATURE_COUNT; second++, index++) {
+        row[index] = Float.floatToIntBits((float) (getReal(index) - gain * gains[second]));
       }
+      // The limit is for a feature that stays 0, whose variance no sample lowers.
+      int diagonal = matrix + first * (FEATURE_COUNT + 1);
+      setReal(diagonal, Math.min(0, getReal(diagonal) + prior.drift()));
+    }
+    for (int index = 0; index < FEATURE_COUNT; index++) {
+      gains[index] *= factor * score;
     }
   }
 
-  private double getWeight(int offset) {
-    return Float.intBitsToFloat(rows[row + offset]);
+  private float getReal(int index) {
+    return Float.intBitsToFloat(row[index]);
   }
 
-  private void setWeight(int offset, double weight) {
-    rows[row + offset] = Float.floatToRawIntBits((float) weight);
+  /** Ignores a value that is too large or not a number, and avoids a subnormal one. */
+  private void setReal(int index, double value) {
+    if (Math.abs(value) < MAX_MAGNITUDE) {
+      row[index] = Float.floatToRawIntBits((float) (value + 1 - 1));
+    }
   }
 }

@@ -13,8 +13,7 @@ final class ResidualTables {
 
   static final int MEAN_BUCKET_BITS = 3;
 
-  private static final int FREQUENCY_BITS = 16;
-  private static final int INDEX_BITS = 8;
+  private static final int TOTAL_FREQUENCY = 0xFFFF;
 
   /** Each magnitude below this has its own bucket. The later buckets are half octaves. */
   private static final int DIRECT_BUCKET_COUNT = 8;
@@ -32,9 +31,6 @@ final class ResidualTables {
 
   /** For each table, the cumulative frequency before each symbol, then the total. */
   private static final int[] STARTS = new int[TABLE_COUNT * ROW_SIZE];
-
-  /** For each table, the first symbol that can have the given high bits of a frequency. */
-  private static final byte[] FIRST_SYMBOLS = new byte[TABLE_COUNT << INDEX_BITS];
 
   private static final byte[] ZERO_CLASSES = findNearest(ZERO_PROBABILITIES, ZERO_SHARE_BITS, 1);
   private static final byte[] SCALE_CLASSES;
@@ -69,12 +65,8 @@ final class ResidualTables {
   }
 
   static long codeResidual(RangeCoder coder, int table, long value) {
-    int row = table * ROW_SIZE;
-    int symbol =
-        coder.isEncoding()
-            ? 2 * getBucket(value) - (int) (value >>> 63)
-            : findSymbol(table, coder.peekFrequency(FREQUENCY_BITS));
-    coder.codeFrequencies(STARTS[row + symbol], STARTS[row + symbol + 1], FREQUENCY_BITS);
+    int symbol = coder.isEncoding() ? 2 * getBucket(value) - (int) (value >>> 63) : 0;
+    symbol = coder.codeSymbol(STARTS, table * ROW_SIZE, symbol, SYMBOL_COUNT);
     int bucket = (symbol + 1) >> 1;
     long magnitude = bucket;
     if (bucket >= DIRECT_BUCKET_COUNT) {
@@ -85,14 +77,6 @@ final class ResidualTables {
     }
     long signMask = -(symbol & 1);
     return (magnitude ^ signMask) - signMask;
-  }
-
-  private static int findSymbol(int table, int frequency) {
-    int symbol = FIRST_SYMBOLS[table << INDEX_BITS | frequency >> (FREQUENCY_BITS - INDEX_BITS)];
-    while (frequency >= STARTS[table * ROW_SIZE + symbol + 1]) {
-      symbol++;
-    }
-    return symbol;
   }
 
   private static int getBucketStart(int bucket) {
@@ -117,18 +101,11 @@ final class ResidualTables {
   /** Every symbol gets a frequency of at least 1, and zero gets what rounding leaves. */
   private static void fillTable(int table, double zeroProbability, double[] bucketProbabilities) {
     int row = table * ROW_SIZE;
-    double signTotal = ((1 << FREQUENCY_BITS) - SYMBOL_COUNT) * (1 - zeroProbability) / 2;
-    STARTS[row + SYMBOL_COUNT] = 1 << FREQUENCY_BITS;
+    double signTotal = (TOTAL_FREQUENCY - SYMBOL_COUNT) * (1 - zeroProbability) / 2;
+    STARTS[row + SYMBOL_COUNT] = TOTAL_FREQUENCY;
     for (int symbol = SYMBOL_COUNT - 1; symbol > 0; symbol--) {
       STARTS[row + symbol] =
           STARTS[row + symbol + 1] - 1 - (int) (signTotal * bucketProbabilities[(symbol + 1) >> 1]);
-    }
-    int symbol = 0;
-    for (int index = 0; index < 1 << INDEX_BITS; index++) {
-      while (index << (FREQUENCY_BITS - INDEX_BITS) >= STARTS[row + symbol + 1]) {
-        symbol++;
-      }
-      FIRST_SYMBOLS[table << INDEX_BITS | index] = (byte) symbol;
     }
   }
 

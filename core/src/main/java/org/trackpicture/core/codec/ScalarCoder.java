@@ -1,8 +1,11 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.Quantizers.combineContexts;
+import static org.trackpicture.core.codec.Quantizers.MAX_LEARNED_CHANGE;
+import static org.trackpicture.core.codec.Quantizers.getGain;
 import static org.trackpicture.core.codec.Quantizers.limitReal;
-import static org.trackpicture.core.codec.Quantizers.toBit;
+import static org.trackpicture.core.codec.Quantizers.toGreaterBit;
+
+import org.trackpicture.core.track.Domain;
 
 /**
  * Codes the change of speed, course or altitude. A moving average and an alpha-beta filter follow
@@ -10,8 +13,9 @@ import static org.trackpicture.core.codec.Quantizers.toBit;
  */
 final class ScalarCoder {
   static final int VARIABLE_COUNT = 5;
+  static final int MAX_REST_CLASS = 3;
 
-  /** The change per {@link #RATE_TIME_UNITS}. */
+  /** The change per time unit. */
   private static final int RATE = 0;
 
   /** The alpha-beta filter's value minus the last value. */
@@ -23,148 +27,116 @@ final class ScalarCoder {
   private static final int LAST_CHANGE = 3;
   private static final int MEAN_ERROR = 4;
 
-  private static final double RATE_TIME_UNITS = 64;
-
-  /** Hints below this value belong to objects that are slow, have stopped or fly level. */
-  static final int MIN_MOVING_HINT = 6;
-
   /** Added to an interval when the rate is learned, so that noise does not dominate short ones. */
-  private static final int RATE_DAMPING_MILLIS = 1200;
+  private static final float RATE_DAMPING_MILLIS = 1800;
 
-  // The gains of the filters. The regression makes up for a factor of 2 in any of them.
-  private static final double ALPHA = 0.4;
-  private static final double BETA = 0.33;
-  private static final double MEAN_GAIN = 0.3;
-  private static final double ERROR_GAIN = 0.12;
+  // The gains of the filters, and the lengths of their means. The regression makes up for a factor
+  // of 2 in any of them.
+  private static final float ALPHA = 0.55f;
+  private static final float MANOEUVRE_BETA = 0.5f;
+  private static final int RATE_SAMPLE_COUNT = 4;
+  private static final int MEAN_SAMPLE_COUNT = 3;
+  private static final int ERROR_SAMPLE_COUNT = 8;
 
   // Changes as multiples of the noise.
-  private static final double WEAK_TREND = 0.25;
-  private static final double CLEAR_TREND = 0.8;
-  private static final double MAX_NOISE = 2;
+  private static final float WEAK_TREND = 0.2f;
+  private static final float CLEAR_TREND = 1.2f;
+  private static final float MAX_NOISE = 2;
+  private static final float MIN_JUMP = 2.7f;
 
-  private static final double ROUNDING_NOISE = 0.4;
+  private static final float ROUNDING_NOISE = 0.4f;
+  private static final int TREND_CLASS_COUNT = 3;
+  private static final int MOTION_CLASS_COUNT = 4 * TREND_CLASS_COUNT;
+  private static final int SHAPE_COUNT = MAX_REST_CLASS + Domain.values().length * TREND_CLASS_COUNT;
+  private static final double[] INITIAL_WEIGHTS = {0.9, 0.2, 0.3, 0.05, 0.1, 0, 0.2, 0.5, 0.1, 0.1, 0.1, 0.1};
 
-  // The initial weights of the features, in the order of setFeatures.
-  private static final double[] MEAN_WEIGHTS = {0.3, 0.3, 0.4, 0, 0, 0.4, 0};
-  private static final double[] SCALE_WEIGHTS = {0.05, 0.5, 0.6, 0.1, 0.1, 0.1, 0.1};
+  /** What other fields say about the direction of the next change, of magnitude 1 or so. */
+  float evidence;
+
+  /** The {@link #relativeError} of another field, which is a sign of a manoeuvre. */
+  float otherError;
+
+  /** The magnitude of the last residual in units of its predicted scale. */
+  float relativeError;
 
   private final TrackVariables track;
   private final int variables;
-  private final int rateDamping;
+  private final float rateDamping;
   private final Regression regression;
   private final DistributionCoder coder;
-  private double relativeError;
 
   ScalarCoder(StreamState stream, int variables) {
     this.variables = variables;
     track = stream.variables;
     rateDamping = RATE_DAMPING_MILLIS / stream.precision.millisPerTimeUnit;
-    regression = new Regression(stream, MEAN_WEIGHTS, SCALE_WEIGHTS);
-    coder = new DistributionCoder(stream);
-  }
-
-  /**
-   * Sets what other fields say about the next change: a correction of the last value, and a sign of
-   * a manoeuvre in scales of their own.
-   */
-  void setEvidence(double correction, double relativeError) {
-    regression.meanFeatures[4] = limitReal(correction, 2 * getReal(MEAN_ERROR));
-    regression.scaleFeatures[5] = relativeError * (getReal(MEAN_ERROR) + ROUNDING_NOISE);
+    regression = new Regression(stream, UpdateStep.CONTEXT_COUNT * MOTION_CLASS_COUNT, INITIAL_WEIGHTS);
+    coder = new DistributionCoder(stream, 2 * SHAPE_COUNT);
   }
 
   /**
    * Codes {@code change}, which is a multiple of {@code step}.
    *
+   * @param anchor the change with which the value comes to rest
    * @param deviation the stated standard deviation, or 0
-   * @param hint a class of the other fields that bear on the change
+   * @param restClass 0 for a moving object, and higher the more probably it is at rest
    */
-  long codeChange(long change, int step, double deviation, UpdateStep update, int hint) {
-    double trend = getReal(RATE) * update.trendInterval() / RATE_TIME_UNITS;
-    double noise = (deviation > 0 ? deviation : 0.7 * getReal(MEAN_ERROR)) + ROUNDING_NOISE;
-    setFeatures(trend, noise, deviation);
-    int trendClass =
-        toBit(Math.abs(trend) > WEAK_TREND * noise) + toBit(Math.abs(trend) > CLEAR_TREND * noise);
-    double alignedChange = trend < 0 ? -getReal(LAST_CHANGE) : getReal(LAST_CHANGE);
-    trendClass = 2 * trendClass + toBit(alignedChange > MAX_NOISE * noise);
-    int motionClass = 2 * trendClass + toBit(hint < MIN_MOVING_HINT);
-    regression.predictValue(combineContexts(update.getContext(), motionClass));
-    // Mirroring makes every trend positive, which halves the number of contexts.
-    int sign = trend < 0 ? -1 : 1;
-    long result =
-        sign
-            * coder.codeChange(
-                sign * change,
-                step,
-                sign * regression.getMean(),
-                regression.getScale(),
-                combineContexts(update.getSensorClass(), motionClass, update.intervalClass()),
-                combineContexts(
-                    update.getSensorClass(), hint, sign * (1 + update.intervalClass())));
-    regression.learnValue((double) result, step);
-    updateVariables((double) result, trend, noise, update);
+  long codeChange(long change, long anchor, int step, float deviation, int restClass, UpdateStep update) {
+    float meanError = getMeanError();
+    float lastChange = track.getReal(variables + LAST_CHANGE);
+    float trend = track.getReal(variables + RATE) * update.trendInterval();
+    float noise = deviation + 0.1f * meanError + ROUNDING_NOISE;
+    float lastNoise = limitReal(lastChange, 1.5f * noise);
+    float lastTrend = (lastChange - lastNoise) * update.intervalRatio();
+    float slope = Math.abs(trend);
+    int trendClass = toGreaterBit(slope, WEAK_TREND * noise) + toGreaterBit(slope, CLEAR_TREND * noise);
+    int motionClass = 4 * trendClass + 2 * toGreaterBit(lastChange * trend, MAX_NOISE * noise * slope) + Math.min(1, restClass);
+    regression.selectContext(update.context() * MOTION_CLASS_COUNT + motionClass);
+    float mean = regression.predictMean(trend, getTrendOffset(), getMeanOffset(), lastNoise, lastTrend, evidence);
+    float scale =
+        regression.predictScale(
+            deviation + 0.7f,
+            meanError,
+            Math.abs(lastNoise + lastTrend),
+            slope,
+            otherError * (meanError + ROUNDING_NOISE),
+            Math.abs(getTrendOffset()));
+    int shape = restClass > 0 ? restClass - 1 : MAX_REST_CLASS + TREND_CLASS_COUNT * update.domain() + trendClass;
+    long result = coder.codeAnchoredChange(change, anchor, step, mean, scale, 2 * shape + update.lengthClass());
+    float limitedChange = Quantizers.limitMagnitude(result, MAX_LEARNED_CHANGE);
+    regression.learnError(limitedChange - mean, scale, step);
+    float error = Math.min((int) (64 * Math.abs(limitedChange - mean)), 64 * MAX_LEARNED_CHANGE) / 64f;
+    relativeError = limitReal(error / (scale + 0.3f), 4);
+    track.updateMean(variables + MEAN_ERROR, error, getGain(update.sampleCount(), ERROR_SAMPLE_COUNT));
+    updateFilters(limitedChange, trend, noise, update);
     return result;
   }
 
-  /** Returns the estimate of the true value minus the last value. */
-  double getMeanOffset() {
-    return getReal(MEAN_OFFSET);
+  /** Like {@link #getTrendOffset}, returns an estimate of the true value minus the last value. */
+  float getMeanOffset() {
+    return track.getReal(variables + MEAN_OFFSET);
   }
 
-  double getMeanError() {
-    return getReal(MEAN_ERROR);
+  float getTrendOffset() {
+    return track.getReal(variables + TREND_OFFSET);
   }
 
-  /** Returns the magnitude of the last residual in units of its predicted scale. */
-  double getRelativeError() {
-    return relativeError;
+  float getMeanError() {
+    return track.getReal(variables + MEAN_ERROR);
   }
 
-  private void setFeatures(double trend, double noise, double deviation) {
-    double lastChange = getReal(LAST_CHANGE);
-    double[] means = regression.meanFeatures;
-    means[0] = trend;
-    means[1] = getReal(TREND_OFFSET);
-    means[2] = getReal(MEAN_OFFSET);
-    means[3] = limitReal(lastChange, MAX_NOISE * noise);
-    means[5] = trend - limitReal(trend, WEAK_TREND * noise);
-    means[6] = lastChange - means[3];
-    double[] scales = regression.scaleFeatures;
-    scales[0] = 1;
-    scales[1] = deviation;
-    scales[2] = getReal(MEAN_ERROR);
-    scales[3] = Math.abs(lastChange);
-    scales[4] = Math.abs(trend);
-    scales[6] = Math.abs(means[1]);
-  }
-
-  private void updateVariables(double change, double trend, double noise, UpdateStep update) {
-    double error = Math.abs(change - regression.getMean());
-    relativeError = limitReal(error / (regression.getScale() + 0.3), 4);
-    double firstGain = 1.0 / update.sampleCount();
-    setReal(
-        MEAN_ERROR,
-        getReal(MEAN_ERROR) + (error - getReal(MEAN_ERROR)) * Math.max(ERROR_GAIN, firstGain));
-    double residual = change - trend - getReal(TREND_OFFSET);
-    double rate = getReal(RATE) * update.trendInterval() / update.interval();
-    setReal(
-        RATE,
-        rate
-            + residual
-                * Math.max(BETA, firstGain)
-                * RATE_TIME_UNITS
-                / (update.interval() + rateDamping));
-    setReal(TREND_OFFSET, limitReal((ALPHA - 1) * residual, MAX_NOISE * noise));
-    setReal(LAST_CHANGE, change);
-    double meanOffset = getReal(MEAN_OFFSET) - change;
-    boolean hasJumped = Math.abs(meanOffset) > 2 * MAX_NOISE * noise + 1;
-    setReal(MEAN_OFFSET, hasJumped ? 0 : meanOffset * Math.min(1 - MEAN_GAIN, 1 / (1 + firstGain)));
-  }
-
-  private double getReal(int variable) {
-    return track.getReal(variables + variable);
-  }
-
-  private void setReal(int variable, double value) {
-    track.setReal(variables + variable, value);
+  private void updateFilters(float change, float trend, float noise, UpdateStep update) {
+    int sampleCount = update.sampleCount();
+    float residual = change - trend - getTrendOffset();
+    float residualNoise = limitReal(residual, MAX_NOISE * noise);
+    // What the noise cannot explain is the start or the end of a manoeuvre, which the rate follows faster.
+    float correction =
+        residual * getGain(sampleCount, RATE_SAMPLE_COUNT)
+            + (residual - residualNoise) * (sampleCount > 2 ? MANOEUVRE_BETA : 0);
+    track.setReal(variables + RATE, trend / update.interval() + correction / (update.interval() + rateDamping));
+    track.setReal(variables + TREND_OFFSET, limitReal((ALPHA - 1) * residual, MAX_NOISE * noise));
+    track.setReal(variables + LAST_CHANGE, change);
+    float meanOffset = getMeanOffset() - change;
+    int isNoise = toGreaterBit(MIN_JUMP * noise + 1, Math.abs(meanOffset));
+    track.setReal(variables + MEAN_OFFSET, isNoise * meanOffset * (1 - getGain(sampleCount + 1, MEAN_SAMPLE_COUNT)));
   }
 }

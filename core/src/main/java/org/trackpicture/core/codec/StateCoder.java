@@ -20,9 +20,7 @@ final class StateCoder {
 
   private final StreamState stream;
   private final TrackDictionary dictionary;
-  private final TimingCoder timingCoder;
-  private final FastUpdateCoder fastCoder;
-  private final ObservationCoder observationCoder;
+  private final UpdateCoder updateCoder;
   private final AbsoluteCoder absoluteCoder;
   private final AccuracyCoder accuracyCoder;
   private final AttributeCoder attributeCoder;
@@ -32,18 +30,16 @@ final class StateCoder {
   private final ValueModel model;
   private final FirstVersionCoder firstVersionCoder;
 
-  StateCoder(StreamState stream, TimingCoder timingCoder) {
+  StateCoder(StreamState stream, UpdateCoder updateCoder, AbsoluteCoder absoluteCoder) {
     this.stream = stream;
-    this.timingCoder = timingCoder;
+    this.updateCoder = updateCoder;
+    this.absoluteCoder = absoluteCoder;
     dictionary = stream.dictionary;
-    fastCoder = new FastUpdateCoder(stream);
-    absoluteCoder = new AbsoluteCoder(stream);
-    observationCoder = new ObservationCoder(stream, absoluteCoder);
     accuracyCoder = new AccuracyCoder(stream);
     attributeCoder = new AttributeCoder(stream, accuracyCoder);
     ownershipCoder = new OwnershipCoder(stream);
     idCoder = new TextCoder(stream, true);
-    exceptionCoder = new ExceptionCoder(stream, observationCoder, accuracyCoder, ownershipCoder);
+    exceptionCoder = new ExceptionCoder(stream, accuracyCoder, ownershipCoder);
     model = stream.createModel();
     firstVersionCoder = new FirstVersionCoder(stream);
   }
@@ -55,7 +51,7 @@ final class StateCoder {
     Attributes attributes =
         attributeCoder.codeAttributes(state.attributes(), Attributes.NONE, idClass);
     int domain = attributes.domain().ordinal();
-    long pair = ownershipCoder.codePair(OwnershipCoder.getPair(state), idClass);
+    long pair = ownershipCoder.codePair(OwnershipCoder.getPair(state), dictionary.computeShard(id), idClass);
     long version = firstVersionCoder.codeVersion(state.version(), pair + idClass, domain);
     boolean dropped = selectField(Field.DROPPED, 0).codeFlag(state.dropped());
     stream.attributeBits(CodeLengths.Part.NEW_ATTRIBUTES);
@@ -74,8 +70,10 @@ final class StateCoder {
    * state and the track's later ones in the frame.
    */
   TrackState codeUpdate(int slot, TrackState state, int remainingCount) {
-    int fieldMask = ObservationCoder.getFieldMask(dictionary.getObservation(slot));
-    int exceptions = exceptionCoder.codeExceptions(slot, state, fieldMask);
+    Observation previous = dictionary.getObservation(slot);
+    RoundingSteps steps = dictionary.getRoundingSteps(slot, stream.precision);
+    int fieldMask = ObservationFields.getFieldMask(previous);
+    int exceptions = exceptionCoder.codeExceptions(slot, state, previous, fieldMask, steps);
     stream.attributeBits(CodeLengths.Part.EXCEPTIONS);
     if (exceptions != 0) {
       TrackState result = codeExceptionalUpdate(slot, state, exceptions, remainingCount);
@@ -84,17 +82,8 @@ final class StateCoder {
       dictionary.computeRoundingSteps(slot, stream.precision);
       return result;
     }
-    long versionStep =
-        codeVersionStep(slot, state.version() - dictionary.getVersion(slot), remainingCount);
-    long version = dictionary.getVersion(slot) + versionStep;
-    Observation observation =
-        codeObservation(
-            slot,
-            state.observation(),
-            fieldMask,
-            dictionary.getRoundingSteps(slot, stream.precision),
-            versionStep,
-            remainingCount);
+    long version = codeVersion(slot, state.version(), dictionary.getVersion(slot), remainingCount);
+    Observation observation = updateCoder.codeObservation(slot, state.observation(), previous, fieldMask, steps);
     dictionary.setObservation(slot, version, observation);
     return stream.coder.isEncoding() ? state : dictionary.createState(slot, version, observation);
   }
@@ -103,9 +92,11 @@ final class StateCoder {
       int slot, TrackState state, int exceptions, int remainingCount) {
     TrackState previous = dictionary.getState(slot);
     long pair = OwnershipCoder.getPair(previous);
-    int fieldMask = ObservationCoder.getFieldMask(previous.observation());
+    int fieldMask = ObservationFields.getFieldMask(previous.observation());
     if ((exceptions & ExceptionCoder.OWNERSHIP_CHANGED) != 0) {
-      pair = ownershipCoder.codeReplacement(OwnershipCoder.getPair(state), pair);
+      int shard = dictionary.getShard(slot);
+      int context = ownershipCoder.isOutdated(pair, shard) ? -1 : -2;
+      pair = ownershipCoder.codePair(OwnershipCoder.getPair(state), shard, context);
     }
     long version = previous.version();
     if ((exceptions & ExceptionCoder.GENERATION_CHANGED) != 0) {
@@ -129,20 +120,19 @@ final class StateCoder {
     if ((exceptions & ExceptionCoder.FIELDS_CHANGED) != 0) {
       fieldMask =
           absoluteCoder.codeFieldMask(
-              ObservationCoder.getFieldMask(state.observation()), domain, fieldMask);
+              ObservationFields.getFieldMask(state.observation()), domain, fieldMask);
     }
     stream.attributeBits(CodeLengths.Part.EXCEPTIONS);
     Observation observation = previous.observation();
     if ((exceptions & (ExceptionCoder.OBSERVATION_UNCHANGED | ExceptionCoder.OBSERVATION_ABSOLUTE))
         == 0) {
-      long versionStep = codeVersionStep(slot, state.version() - version, remainingCount);
-      version += versionStep;
+      version = codeVersion(slot, state.version(), version, remainingCount);
       RoundingSteps steps =
           (exceptions & ExceptionCoder.UNROUNDED) != 0
               ? RoundingSteps.NONE
               : RoundingSteps.fromAccuracy(attributes.getAccuracy(), stream.precision);
       observation =
-          codeObservation(slot, state.observation(), fieldMask, steps, versionStep, remainingCount);
+          updateCoder.codeObservation(slot, state.observation(), observation, fieldMask, steps);
     } else {
       version += selectField(Field.COUNTER_STEP, 0).codeSigned(state.version() - version);
       if ((exceptions & ExceptionCoder.OBSERVATION_ABSOLUTE) != 0) {
@@ -164,35 +154,10 @@ final class StateCoder {
         (exceptions & ExceptionCoder.DROPPED) != 0);
   }
 
-  private long codeVersionStep(int slot, long step, int remainingCount) {
-    if (!stream.fullModel) {
-      return fastCoder.codeVersionStep(step);
-    }
-    timingCoder.selectSlot(slot);
-    long result = timingCoder.codeVersionStep(step, remainingCount);
+  private long codeVersion(int slot, long version, long previousVersion, int remainingCount) {
+    long step = updateCoder.codeVersionStep(slot, version - previousVersion, remainingCount);
     stream.attributeBits(CodeLengths.Part.VERSION);
-    return result;
-  }
-
-  private Observation codeObservation(
-      int slot,
-      Observation observation,
-      int fieldMask,
-      RoundingSteps steps,
-      long versionStep,
-      int remainingCount) {
-    if (!stream.fullModel) {
-      return fastCoder.codeObservation(slot, observation, fieldMask, steps);
-    }
-    Observation previous = dictionary.getObservation(slot);
-    long interval =
-        timingCoder.codeInterval(observation.time() - previous.time(), versionStep, remainingCount);
-    stream.attributeBits(CodeLengths.Part.TIME);
-    UpdateStep step =
-        UpdateStep.create(
-            stream, interval, dictionary.getDomain(slot), timingCoder.getSampleCount(), steps);
-    return observationCoder.codeChange(
-        observation, previous, previous.time() + interval, fieldMask, step);
+    return previousVersion + step;
   }
 
   private Observation codeAbsoluteObservation(

@@ -47,7 +47,7 @@ final class TextCoder implements LearnedState {
     templateModel = stream.createModel();
     numberModel = stream.createModel();
     characterModel = stream.createModel();
-    hasSmallModels = stream.hasSmallModels;
+    hasSmallModels = stream.model == StreamState.Model.SMALL;
     stream.learnedStates.add(this);
   }
 
@@ -81,6 +81,12 @@ final class TextCoder implements LearnedState {
   /** Returns the table index of the prefix that was coded last. */
   int getLastIndex() {
     return lastIndex;
+  }
+
+  /** As {@link #codeText}, for a text that many tracks share. */
+  String codeInternedText(String text, int context) {
+    String result = codeText(text, context);
+    return coder.isEncoding() ? result : result.intern();
   }
 
   String codeText(String text, int context) {

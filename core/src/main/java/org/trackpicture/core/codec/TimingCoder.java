@@ -1,205 +1,231 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.Quantizers.combineContexts;
-import static org.trackpicture.core.codec.Quantizers.limitMagnitude;
+import static org.trackpicture.core.codec.PeriodModel.MEAN_INTERVAL;
+import static org.trackpicture.core.codec.PeriodModel.PERIOD_ERROR;
+import static org.trackpicture.core.codec.PeriodModel.PHASE;
+import static org.trackpicture.core.codec.Quantizers.limitReal;
 import static org.trackpicture.core.codec.Quantizers.toBit;
-import static org.trackpicture.core.codec.Quantizers.toHalfOctave;
-import static org.trackpicture.core.codec.Quantizers.toOctave;
-import static org.trackpicture.core.codec.Quantizers.toSignedOctave;
+import static org.trackpicture.core.codec.Quantizers.toGreaterBit;
+import static org.trackpicture.core.codec.Quantizers.toRealClass;
+import static org.trackpicture.core.codec.TrackVariables.DUE_TIME;
+import static org.trackpicture.core.codec.TrackVariables.EXAMINED_TIME;
+import static org.trackpicture.core.codec.TrackVariables.PERIOD;
+import static org.trackpicture.core.codec.TrackVariables.SPREAD_AND_CLASS;
 
 /**
- * Codes how often the selected track has changed, and at which times. Both follow from one model:
- * the track reports at multiples of its period, and a frame holds the reports of its {@link
- * Window}.
+ * Codes how often a track has changed, and at which times. Both follow from one model: the track
+ * reports at multiples of its period, and a frame holds the reports of its <i>window</i>, which
+ * have reached the sender since the slot was last examined. Times are in milliseconds since the
+ * track's last observation.
  */
 final class TimingCoder {
-  /** What predicts the time of an update. */
-  private enum Predictor {
-    WINDOW,
-    PERIOD,
-    PERIOD_AFTER_MISS,
-    COMPACTED_WINDOW,
-    WHOLE_SECOND
-  }
+  /** Longer intervals say nothing about a period. */
+  private static final int MAX_INTERVAL_MILLIS = 1 << 26;
+
+  private static final int MAX_STEP_COUNT = 1 << 16;
+
+  /** After this many states without a skipped version, the sender probably skips none. */
+  private static final int MIN_UNCOMPACTED_COUNT = 100;
+
+  /** A wider window says little about the lag. */
+  private static final int MAX_HALF_WIDTH_MILLIS = 1500;
+
+  /** With a larger error, a period does not tell in which tenth of a second an observation is. */
+  private static final int MAX_PHASE_ERROR_MILLIS = 133;
+
+  // The kinds of prediction. The last is followed by one each for a miss, compaction, and both.
+  private static final int UNKNOWN_PERIOD = 0;
+  private static final int WHOLE_SECOND = 1;
+  private static final int NEW_PERIOD = 2;
+  private static final int KNOWN_PERIOD = 3;
+  private static final int KIND_COUNT = 7;
+
+  private static final int WIDTH_CLASS_COUNT = 6;
+  private static final int MAX_SLOPE_CLASS = 2;
+  private static final int FIRST_PERIODIC_STEP_SHAPE = 8;
+  private static final double[] INITIAL_WEIGHTS = {1, 1, 0.02, 0, 0, 0, 0.3, 0.2, 0.15, 0.05, 0.1, 0.05};
+
+  final PeriodModel periodModel;
 
   private final StreamState stream;
-  private final Ticks ticks;
-  private final Window window;
-  private final PeriodModel periodModel;
+  private final TrackVariables track;
+  private final SensorModel sensorModel;
+  private final Regression regression;
+  private final DistributionCoder stepCoder;
+  private final DistributionCoder timeCoder;
   private final ValueModel countModel;
-  private final ValueModel stepFlagModel;
-  private final ValueModel stepModel;
-  private final ValueModel timeModel;
-  private final int[] lastStepCompacted;
+  private final int[] uncompactedCount;
+  private final int unitMillis;
+  private final float unitsPerMillisecond;
+
+  // The update being coded.
+  private long lastMillis;
+  private float period;
+  private int expectedPhase;
+  private float windowStart;
+  private float windowEnd;
+  private int stepCount;
+  private int remainingCount;
 
   TimingCoder(StreamState stream) {
     this.stream = stream;
+    track = stream.variables;
     periodModel = new PeriodModel(stream);
-    window = new Window(stream, periodModel);
-    ticks = stream.ticks;
+    sensorModel = new SensorModel(stream);
+    regression = new Regression(stream, KIND_COUNT * WIDTH_CLASS_COUNT * 16, INITIAL_WEIGHTS);
+    stepCoder = new DistributionCoder(stream, FIRST_PERIODIC_STEP_SHAPE + 12);
+    timeCoder = new DistributionCoder(stream, 2 * KIND_COUNT + 2 * MAX_SLOPE_CLASS + 1);
     countModel = stream.createModel();
-    stepFlagModel = stream.createFlagModel();
-    stepModel = stream.createModel();
-    timeModel = stream.createModel();
-    lastStepCompacted = stream.createLearnedArray(1, 0);
+    uncompactedCount = stream.createLearnedArray(1, MIN_UNCOMPACTED_COUNT);
+    unitMillis = stream.precision.millisPerTimeUnit;
+    unitsPerMillisecond = 1f / unitMillis;
   }
 
-  /** Selects {@code slot}, and computes its window from its last state. */
-  void selectSlot(int slot) {
-    stream.variables.selectSlot(slot);
-    window.computeWindow(slot);
+  /** Codes the number of states that the frame holds for {@code slot}. */
+  int codeStateCount(int slot, int count) {
+    selectWindow(slot);
+    float expectedCount = (windowEnd - windowStart) / (track.getReal(MEAN_INTERVAL) + 1);
+    return 1 + countModel.selectContext(period == 0 ? -1 : toRealClass(4 * expectedCount)).codeCount(count - 1);
   }
 
-  /** Ends the window of {@code slot}, which this frame carries, and schedules the next state. */
-  void markSent(int slot) {
-    stream.variables.selectSlot(slot);
-    stream.schedules.setExaminedTime(slot, stream.getFrameTicks());
-    int time = (int) stream.dictionary.getTime(slot) * Ticks.PER_UNIT + periodModel.getPhase();
-    int arrivalTime = time + window.computeLag(slot);
-    stream.schedules.setSchedule(
-        slot, arrivalTime, window.getLagErrorClass(), periodModel, stream.group);
-  }
-
-  /** Codes the number of states, beyond the first, that the frame holds for the selected track. */
-  int codeExtraStateCount(int extraCount) {
-    int context =
-        combineContexts(
-            toHalfOctave(getExpectedQuarterSteps()),
-            toBit(stream.dense),
-            toBit(periodModel.getPeriod() == 0));
-    return countModel.selectContext(context).codeCount(extraCount);
-  }
-
-  /** Codes the difference between two versions of the selected track. */
-  long codeVersionStep(long step, int remainingStateCount) {
-    int quarterSteps = getExpectedQuarterSteps() / remainingStateCount;
-    int heldClass = Math.min(10, toHalfOctave(Math.max(0, periodModel.getMeanStep() / 2 - 8)));
-    int frameClass =
-        combineContexts(toHalfOctave(quarterSteps), lastStepCompacted[0] + 2 * toBit(stream.dense));
-    long result = 1;
-    int multiple = Math.min(12, periodModel.getNearestMultiple(window.getCentre()));
-    stepFlagModel.selectContext(
-        combineContexts(frameClass, toBit(heldClass > 0)),
-        combineContexts(multiple, heldClass, periodModel.getRegularity()),
-        combineContexts(
-            Math.min(ticks.toDeciseconds(window.getEnd()) >> 2, 30),
-            toHalfOctave(ticks.toDeciseconds(periodModel.getMeanInterval())),
-            toBit(heldClass > 0)));
-    if (!stepFlagModel.codeFlag(step == 1)) {
-      int expectedStep = Math.max(2, (quarterSteps + 2) / 4);
-      stepModel.selectContext(
-          combineContexts(frameClass, heldClass, periodModel.getRegularity() / 2));
-      stepModel.addContexts(
-          combineContexts(
-              -1,
-              limitMagnitude(multiple - expectedStep, 8),
-              Math.min(8, expectedStep),
-              periodModel.getRegularity()),
-          combineContexts(
-              -2,
-              limitMagnitude(periodModel.getMeanStep() / 8 - 2 * expectedStep, 8),
-              quarterSteps & 3,
-              Math.min(8, expectedStep)));
-      result = expectedStep + stepModel.codeSigned(step - expectedStep);
+  /** Codes the difference between two versions of {@code slot}, and selects that. */
+  long codeVersionStep(int slot, long step, int remainingCount) {
+    selectWindow(slot);
+    this.remainingCount = remainingCount;
+    long skippedCount;
+    if (remainingCount > 1 || uncompactedCount[0] == MIN_UNCOMPACTED_COUNT) {
+      skippedCount = stepCoder.codeChange(step - 1, 1, 0, 0, 0);
+    } else if (period == 0) {
+      int shape = Math.min(FIRST_PERIODIC_STEP_SHAPE - 1, 1 + toRealClass(windowEnd / 1000) / 2);
+      skippedCount = stepCoder.codeChange(step - 1, 1, 0, 0.25f, shape);
+    } else {
+      skippedCount = codeSkippedCount(step - 1);
     }
-    if (result != 1 || quarterSteps > 12) {
-      lastStepCompacted[0] = toBit(result != 1);
+    uncompactedCount[0] = skippedCount == 0 ? Math.min(MIN_UNCOMPACTED_COUNT, uncompactedCount[0] + 1) : 0;
+    stepCount = Math.max(1, Quantizers.limitMagnitude(1 + skippedCount, MAX_STEP_COUNT));
+    return 1 + skippedCount;
+  }
+
+  /** The window holds the multiples of the period, of which some are missed. */
+  private long codeSkippedCount(long count) {
+    float reception = period / (track.getReal(MEAN_INTERVAL) + 1);
+    int missClass = toGreaterBit(0.85f, reception) + toGreaterBit(0.6f, reception);
+    int shape = FIRST_PERIODIC_STEP_SHAPE + 4 * missClass + 2 * toGreaterBit(track.getReal(PERIOD_ERROR), 0.08f * period) + Math.min(1, periodModel.getSkippedCount());
+    float expected = windowEnd / period - (int) (windowStart / period - 0.1f) - 1.5f;
+    if (expected < 0) {
+      // The scale is only a context.
+      return stepCoder.codeChange(count, 1, 0, 0.07f * (1 + toGreaterBit(expected, -0.35f) + toGreaterBit(expected, -0.15f)), shape);
     }
-    return result;
+    expected *= missClass == 0 ? 1 : reception;
+    return stepCoder.codeChange(count, 1, expected, 0.25f * (1 + (int) (expected / 4)), shape);
   }
 
-  /** Codes the time since the last observation. It follows {@link #codeVersionStep}. */
-  long codeInterval(long interval, long versionStep, int remainingStateCount) {
-    int stepCount = Math.max(1, limitMagnitude(versionStep, Ticks.MAX_UNITS));
-    int width = window.getWidth();
-    // The expected time of the first, or of the last, of several reports within the window.
-    int centre =
-        stepCount > 1 && remainingStateCount == 1
-            ? window.getEnd() - width / (2 * stepCount + 2)
-            : window.getStart() + width / (remainingStateCount + 1);
-    int multiple = Math.max(getFirstMultiple(centre), Math.min(stepCount, 12));
-    int periodic = multiple * periodModel.getPeriod() + periodModel.getPhase();
-    int stateWidth = width / remainingStateCount;
-    Predictor predictor = selectPredictor(stepCount, multiple);
-    int predicted =
-        switch (predictor) {
-          case WINDOW, COMPACTED_WINDOW -> centre;
-          case PERIOD, PERIOD_AFTER_MISS -> limitToWindow(periodic, remainingStateCount);
-          case WHOLE_SECOND -> (centre + ticks.perSecond / 2) / ticks.perSecond * ticks.perSecond;
-        };
-    int errorClass =
-        switch (predictor) {
-          case WINDOW, WHOLE_SECOND -> toHalfOctave(stateWidth / 6);
-          case COMPACTED_WINDOW -> toHalfOctave(width / stepCount);
-          case PERIOD, PERIOD_AFTER_MISS -> toHalfOctave(periodModel.getPeriodError() / 2);
-        };
-    int base = (predicted + Ticks.PER_UNIT / 2) / Ticks.PER_UNIT;
-    int fractionShift = errorClass < 6 && predictor != Predictor.WINDOW ? 1 : 3;
-    timeModel.selectContext(
-        combineContexts(
-            predictor.ordinal(), errorClass, (predicted - base * Ticks.PER_UNIT) >> fractionShift));
-    addTimeContexts(predictor, base, predicted == centre ? periodic : centre);
-    long result = base + timeModel.codeSigned(interval - base);
-    if (result > 0 && result < Ticks.MAX_UNITS) {
-      periodModel.learnInterval((int) result * Ticks.PER_UNIT, stepCount, centre, stateWidth);
-      if (stream.dense && remainingStateCount == 1 && !periodModel.isHeld()) {
-        window.learnLag((int) result * Ticks.PER_UNIT);
-      }
-    }
-    return result;
-  }
-
-  /** A window that is wider than the period holds several multiples, and the first is likeliest. */
-  private int getFirstMultiple(int centre) {
-    int period = periodModel.getPeriod();
-    return period > 0 && window.getWidth() > period
-        ? window.getStart() / period
-        : periodModel.getNearestMultiple(centre);
-  }
-
-  /** Returns {@code time}, moved near the window if that has a width and holds one state. */
-  private int limitToWindow(int time, int remainingStateCount) {
-    return window.getWidth() == 0 || remainingStateCount > 1 || periodModel.isExact()
-        ? time
-        : Math.max(
-            window.getStart() - ticks.perDecisecond,
-            Math.min(window.getEnd() + 2 * ticks.perDecisecond, time));
-  }
-
-  private Predictor selectPredictor(int stepCount, int multiple) {
+  /** Codes the time units since the last observation. It follows {@link #codeVersionStep}. */
+  long codeInterval(int slot, long interval) {
+    // The reports divide the window into equal parts, and the present one is between two of them.
+    float halfWidth = (windowEnd - windowStart) / (stepCount + remainingCount);
+    float centre = windowStart + halfWidth * stepCount;
+    float error = track.getReal(PERIOD_ERROR);
+    float periodic = centre;
+    int kind = UNKNOWN_PERIOD;
     if (periodModel.usesWholeSeconds()) {
-      return Predictor.WHOLE_SECOND;
+      periodic = 1000f * Math.max(1, (int) (centre / 1000 + 0.5f));
+      error = 0;
+      kind = WHOLE_SECOND;
+    } else if (period > 0) {
+      int multiple = Math.max(stepCount, (int) (centre / period + 0.5f));
+      periodic = multiple * period + track.getReal(PHASE);
+      error *= (float) Math.sqrt(multiple / (1 + 0.5f * periodModel.getSkippedCount()));
+      kind = periodModel.getSampleCount() < 3 ? NEW_PERIOD : KNOWN_PERIOD + toBit(multiple > stepCount) + 2 * toBit(stepCount > 1);
     }
-    if (stepCount > 2 || (stepCount > 1 && !periodModel.isPeriodic())) {
-      return Predictor.COMPACTED_WINDOW;
+    long result =
+        stepCount == 1 && stream.dense && halfWidth < 2 * error && 12 * sensorModel.getMeanError() < halfWidth
+            ? codeWithinWindow(interval, centre, halfWidth, (centre - periodic) / (error * error))
+            : codeNearPeriod(interval, periodic, error, centre - periodic, halfWidth, kind);
+    if (result > 0 && result < MAX_INTERVAL_MILLIS * unitsPerMillisecond) {
+      learnInterval(slot, (int) result * unitMillis, centre, halfWidth);
     }
-    if (!periodModel.isPeriodic()) {
-      return Predictor.WINDOW;
-    }
-    return multiple == 1 ? Predictor.PERIOD : Predictor.PERIOD_AFTER_MISS;
+    return result;
   }
 
-  /** {@code alternative} is the prediction, in ticks, of the period or window that was not used. */
-  private void addTimeContexts(Predictor predictor, int base, int alternative) {
-    int alternativeClass = ticks.toPhaseClass(alternative - base * Ticks.PER_UNIT);
-    int lastIntervalClass = toSignedOctave(periodModel.getLastInterval() / Ticks.PER_UNIT - base);
-    timeModel.addContexts(
-        combineContexts(
-            predictor.ordinal(),
-            alternativeClass,
-            periodModel.getRegularity() / 2,
-            toBit(periodModel.isHeld())),
-        combineContexts(predictor.ordinal(), toHalfOctave(base), lastIntervalClass));
+  /** The period is so irregular that it only tilts the distribution within the window by {@code slope}. */
+  private long codeWithinWindow(long interval, float centre, float halfWidth, float slope) {
+    int shape = 2 * KIND_COUNT + MAX_SLOPE_CLASS + Quantizers.limitMagnitude((int) (slope * halfWidth), MAX_SLOPE_CLASS);
+    return timeCoder.codeChange(interval, 1, centre * unitsPerMillisecond, halfWidth * unitsPerMillisecond / 2 + 0.1f, shape);
   }
 
-  /** Returns the number of intervals seen for the selected track, up to a limit. */
-  int getSampleCount() {
-    return periodModel.getSampleCount();
+  /** The centre of the window is {@code offsetMillis} after the prediction {@code periodicMillis}. */
+  private long codeNearPeriod(long interval, float periodicMillis, float errorMillis, float offsetMillis, float halfWidthMillis, int kind) {
+    // The variables here are in time units, and relative to the prediction.
+    float error = errorMillis * unitsPerMillisecond;
+    float offset = offsetMillis * unitsPerMillisecond;
+    float halfWidth = halfWidthMillis * unitsPerMillisecond;
+    // The intersection of the window with the times that the period permits, or their distance.
+    float reach = periodModel.getSampleCount() < 2 ? halfWidth : 2 * error + 0.5f;
+    float low = limitReal(offset - halfWidth, reach);
+    float high = limitReal(offset + halfWidth, reach);
+    float outside = offset - limitReal(offset, halfWidth + reach);
+    int widthClass = Math.min(WIDTH_CLASS_COUNT - 1, toRealClass(2 * halfWidth / (reach + 0.01f)) >> 1);
+    int errorClass = Math.min(3, toRealClass(errorMillis * 0.01f) >> 1);
+    int isOutside = toGreaterBit(Math.abs(outside), 0.01f);
+    regression.selectContext(((kind * WIDTH_CLASS_COUNT + widthClass) * 4 + errorClass) * 4 + 2 * isOutside + toBit(stream.dense));
+    float mean = periodicMillis * unitsPerMillisecond + regression.predictMean((low + high) / 2, outside, (high - low) / 2, offset - outside, 0.3f, 0);
+    float scale = regression.predictScale(1, error, Math.abs(high - low), Math.abs(offset), Math.abs(outside), halfWidth);
+    long result = timeCoder.codeChange(interval, 1, mean, scale, 2 * kind + isOutside);
+    regression.learnError(result - mean, scale, 1);
+    return result;
   }
 
-  private int getExpectedQuarterSteps() {
-    int meanInterval = periodModel.getMeanInterval();
-    int span = stream.dense && !periodModel.isHeld() ? window.getWidth() : window.getEnd();
-    return meanInterval == 0 ? toOctave(ticks.toDeciseconds(span)) : 4 * span / meanInterval;
+  private void learnInterval(int slot, int millis, float centre, float halfWidth) {
+    // A track that the sender holds back has one report that is older than its window.
+    if (stream.dense && remainingCount == 1 && halfWidth < MAX_HALF_WIDTH_MILLIS && (stepCount > 1 || periodModel.getSkippedCount() == 0)) {
+      int phase = expectedPhase == SensorModel.NO_PHASE ? expectedPhase : SensorModel.getPhase(lastMillis + millis);
+      float lagChange = sensorModel.getPhaseLag(phase) - sensorModel.getPhaseLag(expectedPhase);
+      sensorModel.learnError(centre - millis - lagChange, halfWidth, phase);
+    }
+    track.setSchedule(slot, PERIOD, Float.floatToRawIntBits(periodModel.learnInterval(period, millis, stepCount)));
+  }
+
+  /** Predicts the next report of {@code slot}. {@code isLast} ends its window at this frame. */
+  void scheduleSlot(int slot, boolean isLast) {
+    int dueTime = selectTrack(slot) + (int) (period + track.getReal(PHASE));
+    int sampleCount = periodModel.getSampleCount();
+    float spread = track.getReal(PERIOD_ERROR) + 4 * sensorModel.getMeanError() + 30;
+    if (sampleCount < 4) {
+      spread += sampleCount == 0 ? 4000 : 0.3f * period / (1 + 0.5f * sampleCount * sampleCount);
+    }
+    float inverseSpread = 1 / spread;
+    int regularity = Math.min(7, toRealClass(period * inverseSpread / 4) >> 1);
+    int receptionClass = Math.min(7, (int) (8 * (period + 1) / (track.getReal(MEAN_INTERVAL) + 1)));
+    int historyClass = 4 * Math.min(3, Quantizers.toOctave(sampleCount / 2)) + Math.min(3, periodModel.getSkippedCount());
+    int classes = regularity << ChangeSetCoder.TRACK_CLASS_BITS | historyClass << 3 | receptionClass;
+    track.setSchedule(slot, DUE_TIME, dueTime);
+    track.setSchedule(slot, SPREAD_AND_CLASS, (Float.floatToRawIntBits(inverseSpread) & -1 << 16) | classes);
+    if (isLast) {
+      track.setWakeTime(slot, sampleCount < 2 ? stream.frameMillis : dueTime - (int) (3 * spread) - 50, stream.group);
+      track.setSchedule(slot, EXAMINED_TIME, stream.frameMillis);
+    }
+  }
+
+  /** Selects {@code slot}, and returns the frame time at which its window would end at 0. */
+  private int selectTrack(int slot) {
+    track.selectSlot(slot);
+    period = track.getPeriod(slot);
+    lastMillis = stream.dictionary.getTime(slot) * unitMillis;
+    sensorModel.selectSensor(slot, period);
+    expectedPhase =
+        period > 0 && periodModel.getSkippedCount() == 0 && track.getReal(PERIOD_ERROR) < MAX_PHASE_ERROR_MILLIS
+            ? SensorModel.getPhase(lastMillis + (int) (period + track.getReal(PHASE)))
+            : SensorModel.NO_PHASE;
+    return (int) lastMillis + sensorModel.getLag(expectedPhase);
+  }
+
+  private void selectWindow(int slot) {
+    int originTime = selectTrack(slot);
+    int end = Math.max(0, Math.min(MAX_INTERVAL_MILLIS, stream.frameMillis - originTime));
+    // A seeded track was never examined, and one that skips many versions may be held back.
+    boolean hasStart = track.wakeTimes[slot] != 0 && periodModel.getSkippedCount() < 2;
+    windowEnd = end;
+    windowStart = hasStart ? Math.max(0, Math.min(end, track.getSchedule(slot, EXAMINED_TIME) - originTime)) : 0;
   }
 }

@@ -2,9 +2,12 @@ package org.trackpicture.core.codec;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.MalformedDataException;
 
@@ -20,13 +23,16 @@ public final class TrackDecoder {
     void handleState(int slot, TrackState state);
   }
 
-  private static final FrameHeader PLACEHOLDER = new FrameHeader(false, 0, 0, 0);
-
   private final TrackStream stream;
   private boolean failed;
 
   public TrackDecoder(Precision precision) {
-    this(new TrackStream(precision, false, new TrackDictionary(), null));
+    this(precision, null);
+  }
+
+  /** {@code shardMap} is that of the encoder. */
+  public TrackDecoder(Precision precision, @Nullable ShardMap shardMap) {
+    this(new TrackStream(precision, new TrackDictionary(shardMap), null));
   }
 
   TrackDecoder(TrackStream stream) {
@@ -70,26 +76,31 @@ public final class TrackDecoder {
       throw new MalformedDataException("an earlier frame of this track stream was malformed");
     }
     failed = true;
-    stream.codeFrame(frame, FramePlan.EMPTY, PLACEHOLDER, handler);
-    stream.getCoder().finishDecoding();
+    stream.coder.startCoding(false, frame);
+    stream.codeFrame(FramePlan.EMPTY, handler);
+    stream.coder.finishDecoding();
     failed = false;
   }
 
   /** The counterpart of {@link TrackEncoder#freeSlot}. */
   public void freeSlot(int slot) {
-    stream.getDictionary().freeSlot(stream.getDictionary().requireOccupied(slot));
+    stream.dictionary.freeSlot(stream.dictionary.requireOccupied(slot));
+  }
+
+  /** The counterpart of {@link TrackEncoder#findSlots}. */
+  public int[] findSlots(IntPredicate isSelected) {
+    return stream.dictionary.findSlots(isSelected);
   }
 
   /** Returns the id of the track in the occupied {@code slot}. */
   public String getTrackId(int slot) {
-    return stream.getDictionary().getId(slot);
+    return stream.dictionary.getId(slot);
   }
 
   /** Returns an encoder that continues after the decoded frames. This decoder becomes unusable. */
   public TrackEncoder convertToEncoder() {
     failed = true;
-    stream.getDictionary().deduplicator = UnaryOperator.identity();
-    stream.getCoder().switchToEncoding();
-    return new TrackEncoder(stream, stream.getState().precision);
+    stream.dictionary.deduplicator = UnaryOperator.identity();
+    return new TrackEncoder(stream, StreamState.Model.FULL);
   }
 }

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -15,6 +16,7 @@ import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RoundingSteps;
+import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.MalformedDataException;
 
@@ -37,7 +39,9 @@ final class TrackDictionary {
   /** The steps follow from the attributes, and are computed on first use. */
   private static final long UNKNOWN_STEPS = -1;
 
-  private static final int DOMAIN_BITS = 8;
+  // The classes of a slot, from the low bits to the high: domain, lag class, shard.
+  private static final int DOMAIN_BITS = 3;
+  private static final int SHARD_SHIFT = DOMAIN_BITS + LagModel.CLASS_BITS;
   private static final long LOW_HALF = 0xFFFF_FFFFL;
 
   private final BitSet freeSlots = new BitSet();
@@ -53,11 +57,18 @@ final class TrackDictionary {
   /** Returns an equal state whose id and attributes another table holds already. */
   UnaryOperator<TrackState> deduplicator = UnaryOperator.identity();
 
+  /** Null if all tracks count as one shard's. */
+  final @Nullable ShardMap shardMap;
+
   private int slotCount;
 
   /** Receives the prefetched values, so that the compiler keeps the loads. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchSum;
+
+  TrackDictionary(@Nullable ShardMap shardMap) {
+    this.shardMap = shardMap;
+  }
 
   /** Returns the dictionary that depends only on the set of live {@code tracks}. */
   static TrackDictionary fromTracks(Collection<TrackState> tracks) {
@@ -101,23 +112,16 @@ final class TrackDictionary {
 
   /** A null element of {@code statesBySlot} is a free slot. */
   static TrackDictionary fromSlots(@Nullable TrackState[] statesBySlot) {
-    TrackDictionary dictionary = new TrackDictionary();
+    TrackDictionary dictionary = new TrackDictionary(null);
     dictionary.setCapacity(statesBySlot.length);
-    for (TrackState state : statesBySlot) {
-      int slot = dictionary.slotCount++;
-      if (state == null) {
-        dictionary.freeSlots.set(slot);
-      } else {
-        dictionary.setState(slot, state);
-      }
-    }
+    Arrays.stream(statesBySlot).forEach(dictionary::appendSlot);
     return dictionary;
   }
 
   /** Returns what {@link #fromTracks} makes of this dictionary's states, without creating those. */
   TrackDictionary createSortedCopy() {
     int[] slots = sortSlots();
-    TrackDictionary copy = new TrackDictionary();
+    TrackDictionary copy = new TrackDictionary(shardMap);
     copy.setCapacity(slots.length);
     for (int slot : slots) {
       System.arraycopy(
@@ -213,7 +217,20 @@ final class TrackDictionary {
   }
 
   int getLagClass(int slot) {
-    return getClasses(slot) >> DOMAIN_BITS;
+    return (getClasses(slot) & ((1 << SHARD_SHIFT) - 1)) >> DOMAIN_BITS;
+  }
+
+  int getShard(int slot) {
+    return getClasses(slot) >> SHARD_SHIFT;
+  }
+
+  int computeShard(String trackId) {
+    return shardMap == null ? 0 : shardMap.getShard(trackId);
+  }
+
+  /** Returns the occupied slots whose shard {@code isSelected} accepts, in ascending order. */
+  int[] findSlots(IntPredicate isSelected) {
+    return getOccupiedSlots().filter(slot -> isSelected.test(getShard(slot))).toArray();
   }
 
   RoundingSteps getRoundingSteps(int slot, Precision precision) {
@@ -273,9 +290,10 @@ final class TrackDictionary {
 
   void setState(int slot, TrackState coded) {
     TrackState state = deduplicator.apply(coded);
+    int shard = isOccupied(slot) ? getShard(slot) : computeShard(state.id());
     ids[slot] = state.id();
     int classes =
-        LagModel.getLagClass(state) << DOMAIN_BITS | state.attributes().domain().ordinal();
+        shard << SHARD_SHIFT | LagModel.getLagClass(state) << DOMAIN_BITS | state.attributes().domain().ordinal();
     records[slot * RECORD_SIZE + CLASSES_ALTITUDE] = packInts(classes, 0);
     records[slot * RECORD_SIZE + OWNERSHIP] = OwnershipCoder.getPair(state);
     records[slot * RECORD_SIZE + ROUNDING_STEPS] = UNKNOWN_STEPS;
@@ -300,16 +318,34 @@ final class TrackDictionary {
 
   /** Stores {@code state} in the lowest free slot, and returns that. */
   int addTrack(TrackState state) {
-    int slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.nextSetBit(0);
-    freeSlots.clear(slot);
-    if (slot * RECORD_SIZE == records.length) {
-      setCapacity(slot + slot / 2 + 16);
+    if (freeSlots.isEmpty()) {
+      return appendSlot(state);
     }
+    int slot = freeSlots.nextSetBit(0);
+    freeSlots.clear(slot);
+    occupySlot(slot, state);
+    return slot;
+  }
+
+  /** Returns a new slot that holds {@code state}, or that is free if that is null. */
+  int appendSlot(@Nullable TrackState state) {
+    int slot = slotCount++;
+    if (slot == ids.length) {
+      setCapacity(slot + slot / 4 + 16);
+    }
+    if (state == null) {
+      freeSlots.set(slot);
+    } else {
+      occupySlot(slot, state);
+    }
+    return slot;
+  }
+
+  private void occupySlot(int slot, TrackState state) {
     setState(slot, state);
     if (slotIndex != null) {
       slotIndex.addSlot(state.id(), slot);
     }
-    return slot;
   }
 
   void freeSlot(int slot) {
@@ -337,7 +373,7 @@ final class TrackDictionary {
 
   /** Returns an independent copy of the slots. */
   TrackDictionary createCopy() {
-    TrackDictionary copy = new TrackDictionary();
+    TrackDictionary copy = new TrackDictionary(shardMap);
     copy.freeSlots.or(freeSlots);
     copy.records = Arrays.copyOf(records, slotCount * RECORD_SIZE);
     copy.ids = Arrays.copyOf(ids, slotCount);

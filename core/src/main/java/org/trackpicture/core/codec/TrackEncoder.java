@@ -3,8 +3,10 @@ package org.trackpicture.core.codec;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -21,24 +23,26 @@ public final class TrackEncoder {
 
   private static final int FULL_TIME_SAMPLE_COUNT = 256;
 
-  private final Precision precision;
   private final TrackStream stream;
-  private boolean minimizesBits;
+  private StreamState.Model model;
   private int group;
   private TrackDecoder.StateHandler stateHandler = (slot, state) -> {};
 
   public TrackEncoder(Precision precision) {
-    this(precision, null);
+    this(precision, null, null);
   }
 
-  /** Creates an encoder that adds the size of each part of its frames to {@code codeLengths}. */
-  public TrackEncoder(Precision precision, @Nullable CodeLengths codeLengths) {
-    this(new TrackStream(precision, true, new TrackDictionary(), codeLengths), precision);
+  /**
+   * @param shardMap predicts the owners of tracks of several shards. The decoder needs the same.
+   * @param codeLengths gets the size of each part of the frames
+   */
+  public TrackEncoder(Precision precision, @Nullable ShardMap shardMap, @Nullable CodeLengths codeLengths) {
+    this(new TrackStream(precision, new TrackDictionary(shardMap), codeLengths), StreamState.Model.FAST);
   }
 
-  TrackEncoder(TrackStream stream, Precision precision) {
-    this.precision = precision;
+  TrackEncoder(TrackStream stream, StreamState.Model model) {
     this.stream = stream;
+    this.model = model;
   }
 
   /**
@@ -55,10 +59,10 @@ public final class TrackEncoder {
 
   /**
    * Selects the full model for all later frames, as a slow link needs. The default model takes less
-   * processor time and memory, but more bits.
+   * processor time and memory, but more bits. A change discards what the stream has learned.
    */
   public void setMinimizesBits(boolean minimizesBits) {
-    this.minimizesBits = minimizesBits;
+    model = minimizesBits ? StreamState.Model.FULL : StreamState.Model.FAST;
   }
 
   /**
@@ -67,7 +71,7 @@ public final class TrackEncoder {
    * is only a hint: any frame can hold any track.
    */
   public void setGroup(int group) {
-    this.group = Objects.checkIndex(group, SlotSchedules.MAX_GROUP_COUNT);
+    this.group = Objects.checkIndex(group, ChangeSetCoder.GROUP_COUNT);
   }
 
   /** Makes later frames pass each state with its slot to {@code stateHandler}. */
@@ -77,8 +81,11 @@ public final class TrackEncoder {
 
   /** Encodes {@code states}. Several versions of one track must be in ascending order. */
   public byte[] encodeFrame(List<TrackState> states) {
-    FramePlan plan = new FramePlan(states, stream.getDictionary());
-    int sampleCount = minimizesBits ? FULL_TIME_SAMPLE_COUNT : FAST_TIME_SAMPLE_COUNT;
+    return encodePlan(new FramePlan(states, stream.dictionary));
+  }
+
+  byte[] encodePlan(FramePlan plan) {
+    int sampleCount = model == StreamState.Model.FULL ? FULL_TIME_SAMPLE_COUNT : FAST_TIME_SAMPLE_COUNT;
     return encodePlan(plan, plan.estimateFrameTime(stream.getFrameTime(), sampleCount), 0);
   }
 
@@ -87,54 +94,60 @@ public final class TrackEncoder {
    * It saves bits if a frame holds the changes of its slots up to that time, as in a sweep.
    */
   public byte[] encodeFrame(List<TrackState> states, long clockMillis) {
-    int unitMillis = precision.millisPerTimeUnit;
+    int unitMillis = stream.precision.millisPerTimeUnit;
     return encodePlan(
-        new FramePlan(states, stream.getDictionary()),
+        new FramePlan(states, stream.dictionary),
         Math.floorDiv(clockMillis, unitMillis),
-        Math.floorMod(clockMillis, unitMillis) * Ticks.PER_UNIT / unitMillis);
+        Math.floorMod(clockMillis, unitMillis));
   }
 
-  private byte[] encodePlan(FramePlan plan, long frameTime, int frameTicks) {
-    stream.codeFrame(
-        new byte[16 + 3 * plan.getUpdateCount()],
-        plan,
-        new FrameHeader(minimizesBits, frameTime, frameTicks, group),
-        stateHandler);
-    return stream.getCoder().finishEncoding();
+  private byte[] encodePlan(FramePlan plan, long frameTime, int extraMillis) {
+    plan.model = model;
+    plan.time = frameTime;
+    plan.extraMillis = extraMillis;
+    plan.group = group;
+    stream.coder.startCoding(true, new byte[16 + 3 * plan.getUpdateCount()]);
+    stream.codeFrame(plan, stateHandler);
+    return stream.coder.finishEncoding();
   }
 
   /** Returns the slot of {@code trackId}, or -1 if it is not in the dictionary. */
   public int getSlot(String trackId) {
-    return stream.getDictionary().getSlotIndex().findSlot(trackId);
+    return stream.dictionary.getSlotIndex().findSlot(trackId);
   }
 
   /** Returns one more than the highest slot that was ever used. */
   public int getSlotCount() {
-    return stream.getDictionary().getSlotCount();
+    return stream.dictionary.getSlotCount();
+  }
+
+  /** Returns the occupied slots whose shard {@code isSelected} accepts, in ascending order. */
+  public int[] findSlots(IntPredicate isSelected) {
+    return stream.dictionary.findSlots(isSelected);
   }
 
   /** Returns the id of the track in {@code slot}, or null if the slot is free. */
   public @Nullable String getTrackId(int slot) {
-    return isOccupied(slot) ? stream.getDictionary().getId(slot) : null;
+    return isOccupied(slot) ? stream.dictionary.getId(slot) : null;
   }
 
   /** Returns a copy of the last state encoded in {@code slot}, or null if the slot is free. */
   public @Nullable TrackState getLastEncoded(int slot) {
-    return isOccupied(slot) ? stream.getDictionary().getState(slot) : null;
+    return isOccupied(slot) ? stream.dictionary.getState(slot) : null;
   }
 
   private boolean isOccupied(int slot) {
-    return stream.getDictionary().isOccupied(Objects.checkIndex(slot, getSlotCount()));
+    return stream.dictionary.isOccupied(Objects.checkIndex(slot, getSlotCount()));
   }
 
   /** Frees {@code slot} without a tombstone. The decoder must do so between the same two frames. */
   public void freeSlot(int slot) {
-    stream.getDictionary().freeSlot(slot);
+    stream.dictionary.freeSlot(slot);
   }
 
   /** Returns the last version encoded in the occupied {@code slot}. */
   public long getLastVersion(int slot) {
-    return stream.getDictionary().getVersion(slot);
+    return stream.dictionary.getVersion(slot);
   }
 
   /** Returns a copy of the present state, from which another post can decode the later frames. */

@@ -1,6 +1,7 @@
 package org.trackpicture.core.codec;
 
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.codec.StreamState.Model;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
@@ -9,104 +10,82 @@ import org.trackpicture.core.wire.MalformedDataException;
 
 /** One end of a stream: its dictionary, and the models that it has learned since their reset. */
 final class TrackStream {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+  private static final Model[] MODELS = Model.values();
 
-  private final RangeCoder coder;
-  private StreamState state;
+  final Precision precision;
+  final TrackDictionary dictionary;
+  final RangeCoder coder = new RangeCoder();
+
+  private final @Nullable CodeLengths codeLengths;
 
   /** Null until the first frame with new models. */
   private @Nullable FrameCoder frameCoder;
 
-  TrackStream(
-      Precision precision,
-      boolean encoding,
-      TrackDictionary dictionary,
-      @Nullable CodeLengths codeLengths) {
-    coder = new RangeCoder(encoding);
-    state = new StreamState(precision, coder, dictionary, codeLengths);
+  TrackStream(Precision precision, TrackDictionary dictionary, @Nullable CodeLengths codeLengths) {
+    this.precision = precision;
+    this.dictionary = dictionary;
+    this.codeLengths = codeLengths;
   }
 
-  static TrackStream createForLog(
-      Precision precision, boolean encoding, TrackDictionary dictionary) {
-    TrackStream stream = new TrackStream(precision, encoding, dictionary, null);
-    stream.state.hasSmallModels = true;
-    return stream;
-  }
-
-  /** Writes all that frames have taught this end, apart from the contents of the slots. */
+  /** Writes all that frames have taught this end, apart from the dictionary. */
   ByteWriter writeModels(ByteWriter writer) {
-    writer
-        .writeSigned(state.frameTime)
-        .writeBoolean(state.fullModel)
-        .writeBoolean(frameCoder != null);
-    state.learnedStates.forEach(learned -> learned.writeTo(writer));
+    writer.writeBoolean(frameCoder != null);
+    if (frameCoder != null) {
+      writer.writeEnum(frameCoder.stream.model).writeSigned(frameCoder.stream.frameTime);
+      frameCoder.stream.learnedStates.forEach(learned -> learned.writeTo(writer));
+    }
     return writer;
   }
 
-  /** The counterpart of {@link #writeModels}, for an end that has coded no frame. */
+  /** The counterpart of {@link #writeModels}. */
   void readModels(ByteReader reader) {
-    state.frameTime = reader.readSigned();
-    state.fullModel = reader.readBoolean();
-    frameCoder = reader.readBoolean() ? new FrameCoder(state) : null;
-    state.learnedStates.forEach(learned -> learned.readFrom(reader));
+    if (reader.readBoolean()) {
+      frameCoder = createFrameCoder(reader.readEnum(MODELS));
+      frameCoder.stream.frameTime = reader.readSigned();
+      frameCoder.stream.learnedStates.forEach(learned -> learned.readFrom(reader));
+    }
   }
 
-  StreamState getState() {
-    return state;
-  }
-
-  RangeCoder getCoder() {
-    return coder;
-  }
-
-  TrackDictionary getDictionary() {
-    return state.dictionary;
+  /** Makes the next frame start new models. */
+  void resetModels() {
+    frameCoder = null;
   }
 
   long getFrameTime() {
-    return state.frameTime;
+    return frameCoder == null ? 0 : frameCoder.stream.frameTime;
   }
 
   int seedTrack(TrackState track) {
     if (track.dropped()) {
       throw new IllegalArgumentException("the seed of track " + track.id() + " is a tombstone");
     }
-    return state.addTrack(track);
+    return frameCoder == null ? dictionary.addTrack(track) : frameCoder.addTrack(track);
   }
 
-  /** Codes a frame up to its end marker. {@code buffer} is the input or the initial output. */
-  void codeFrame(
-      byte[] buffer, FramePlan plan, FrameHeader header, TrackDecoder.StateHandler handler) {
-    coder.startCoding(buffer);
-    if (coder.codeRareFlag(frameCoder == null)) {
-      codeFormat();
-      resetModels();
-      frameCoder = new FrameCoder(state);
+  /** Codes a frame up to its end marker. A change of the model resets the models. */
+  void codeFrame(FramePlan plan, TrackDecoder.StateHandler handler) {
+    if (coder.codeRareFlag(frameCoder == null || frameCoder.stream.model != plan.model)) {
+      frameCoder = createFrameCoder(codeFormat(plan.model));
     } else if (frameCoder == null) {
       throw new MalformedDataException("the first frame of a track stream must reset the models");
     }
-    state.startStatistics();
-    frameCoder.codeFrame(plan, header, handler);
+    frameCoder.codeFrame(plan, handler);
   }
 
-  void resetModels() {
-    state = state.createInitial();
-    frameCoder = null;
+  private FrameCoder createFrameCoder(Model model) {
+    return new FrameCoder(new StreamState(model, precision, coder, dictionary, codeLengths));
   }
 
-  private void codeFormat() {
-    int expectedFormat = FORMAT_VERSION << 2 | state.precision.ordinal();
-    long format = coder.codeRawBits(expectedFormat, 8);
-    if (format != expectedFormat) {
+  private Model codeFormat(Model model) {
+    int expectedFormat = FORMAT_VERSION << 2 | precision.ordinal();
+    long format = coder.codeRawBits(expectedFormat, 6);
+    int ordinal = (int) coder.codeRawBits(model.ordinal(), 2);
+    if (format != expectedFormat || ordinal >= MODELS.length) {
       throw new MalformedDataException(
-          "track stream has format version "
-              + (format >> 2)
-              + " and precision ordinal "
-              + (format & 3)
-              + ", expected "
-              + FORMAT_VERSION
-              + " and "
-              + state.precision.ordinal());
+          "track stream has format version %d, precision ordinal %d and model %d, expected %d and %d"
+              .formatted(format >> 2, format & 3, ordinal, FORMAT_VERSION, precision.ordinal()));
     }
+    return MODELS[ordinal];
   }
 }

@@ -1,7 +1,5 @@
 package org.trackpicture.core.codec;
 
-import java.util.Arrays;
-import java.util.function.DoubleUnaryOperator;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
@@ -10,12 +8,7 @@ import org.trackpicture.core.wire.MalformedDataException;
  * context, and {@link Logistic} turns their sum into its probability.
  */
 final class ValueModel {
-  /** A row holds its key, then the weights of nodes 1 to 15. */
-  static final int VALUE_ROW_SIZE = 16;
-
-  /** The row size of a model that codes only flags. */
-  static final int FLAG_ROW_SIZE = 2;
-
+  // A row holds its key, then the weights of nodes 1 to 15.
   private static final int ZERO_NODE = 1;
   private static final int SIGN_NODE = 2;
   private static final int MAGNITUDE_NODE = 3;
@@ -29,13 +22,16 @@ final class ValueModel {
 
   private final RangeCoder coder;
   private final ContextTable table;
+  private final int contextOffset;
   private int[] weights = {};
   private boolean hasThreeContexts;
   private int firstRow;
   private int secondRow;
   private int thirdRow;
 
-  ValueModel(RangeCoder coder, ContextTable table) {
+  /** {@code modelIndex} separates the contexts of the models that share {@code table}. */
+  ValueModel(RangeCoder coder, ContextTable table, int modelIndex) {
+    contextOffset = modelIndex * 0x9E3779B1;
     this.coder = coder;
     this.table = table;
   }
@@ -59,41 +55,6 @@ final class ValueModel {
     secondRow = findRow(second, 1);
     thirdRow = findRow(third, 2);
     return this;
-  }
-
-  /** Returns whether the first context has neither coded a value nor got a prior. */
-  boolean isUntrained() {
-    return weights[firstRow + ZERO_NODE] == 0;
-  }
-
-  /**
-   * Sets the first context to a rounded value with the distribution function {@code cumulative}.
-   */
-  void setSignedPrior(DoubleUnaryOperator cumulative) {
-    double negative = cumulative.applyAsDouble(-0.5);
-    double positive = 1 - cumulative.applyAsDouble(0.5);
-    setPrior(ZERO_NODE, 1 - negative - positive);
-    setPrior(SIGN_NODE, negative / (negative + positive));
-    setMagnitudePrior(MAGNITUDE_NODE, magnitude -> 1 - cumulative.applyAsDouble(magnitude - 0.5));
-    setMagnitudePrior(
-        MAGNITUDE_NODE + MAGNITUDE_NODE_COUNT,
-        magnitude -> cumulative.applyAsDouble(0.5 - magnitude));
-  }
-
-  /** {@code survival} gives the probability of a magnitude or a larger one. */
-  private void setMagnitudePrior(int node, DoubleUnaryOperator survival) {
-    double[] tails = new double[(1 << LARGE_EXPONENT) + 1];
-    Arrays.setAll(tails, survival::applyAsDouble);
-    setPrior(node, tails[2] / tails[1]);
-    setPrior(node + 1, tails[4] / tails[2]);
-    setPrior(node + 2, (tails[3] - tails[4]) / (tails[2] - tails[4]));
-    setPrior(node + 3, tails[8] / tails[4]);
-    setPrior(node + 4, (tails[6] - tails[8]) / (tails[4] - tails[8]));
-    setPrior(node + 5, (tails[5] - tails[6]) / (tails[4] - tails[6]));
-  }
-
-  private void setPrior(int node, double probability) {
-    weights[firstRow + node] = Logistic.createWeight(probability);
   }
 
   boolean codeFlag(boolean flag) {
@@ -188,7 +149,7 @@ final class ValueModel {
   }
 
   private int findRow(int context, int kind) {
-    return table.findRow(context << 3 | (kind + 1));
+    return table.findRow((context + contextOffset) << 3 | (kind + 1));
   }
 
   private int codeBit(int node, int bit) {

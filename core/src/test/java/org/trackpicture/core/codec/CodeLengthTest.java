@@ -2,6 +2,7 @@ package org.trackpicture.core.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -43,7 +44,7 @@ class CodeLengthTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final CodeLengths lengths = new CodeLengths();
-  private final TrackEncoder encoder = new TrackEncoder(PRECISION, lengths);
+  private final TrackEncoder encoder = new TrackEncoder(PRECISION, null, lengths);
   private final TrackDecoder decoder = new TrackDecoder(PRECISION);
 
   /**
@@ -106,6 +107,27 @@ class CodeLengthTest {
     assertThat(getBitsPerTrack(Part.NEW_ATTRIBUTES)).isLessThan(3);
     byte[] frame = sendTracks(index -> createState("post/" + index, 987_655, true));
     assertThat(8.0 * frame.length / TRACK_COUNT).isLessThan(1);
+  }
+
+  /** Both shards start with one epoch and owner. Without the shard, the choice would take 1 bit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takeoverOfOneShardCostsOnlyItsLearning(boolean minimizesBits) {
+    ShardMap shardMap = new ShardMap(List.of(), 1, 2);
+    TrackEncoder shardEncoder = new TrackEncoder(PRECISION, shardMap, lengths);
+    TrackDecoder shardDecoder = new TrackDecoder(PRECISION, shardMap);
+    shardEncoder.setMinimizesBits(minimizesBits);
+    for (int version = 1; version <= 2; version++) {
+      List<TrackState> states = new ArrayList<>();
+      for (int index = 0; index < TRACK_COUNT; index++) {
+        String id = "icao:" + index;
+        int ownerId = version == 2 ? shardMap.getShard(id) : 0;
+        states.add(new TrackState(id, version, 1 + ownerId, ownerId, FIRST_OBSERVATION.withTime(version), Attributes.NONE, false));
+      }
+      assertThat(shardDecoder.decodeFrame(shardEncoder.encodeFrame(states))).hasSameElementsAs(states);
+    }
+    assertThat(getBitsPerTrack(Part.EXCEPTIONS)).isLessThan(0.7);
+    assertThat(shardDecoder.findSlots(shard -> shard == 1)).isNotEmpty().isEqualTo(shardEncoder.findSlots(shard -> shard == 1));
   }
 
   /** Sends every {@code versionStep}-th version of stationary objects. */

@@ -3,6 +3,7 @@ package org.trackpicture.core.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -51,13 +52,13 @@ class EntropyCoderTest {
         coder -> {
           ResidualModel model =
               new ResidualModel(
-                  new StreamState(Precision.STANDARD, coder, new TrackDictionary(), null), 1);
+                  createStream(coder), 1);
           return value -> model.codeSigned(0, value);
         });
     assertRoundTrip(
         values,
         coder -> {
-          ValueModel model = new ValueModel(coder, new ContextTable(ValueModel.VALUE_ROW_SIZE));
+          ValueModel model = new ValueModel(coder, new ContextTable(), 0);
           return value -> model.selectContext(0, 1, 2).codeSigned(value);
         });
   }
@@ -69,7 +70,7 @@ class EntropyCoderTest {
         assertRoundTrip(
             values,
             coder -> {
-              ValueModel model = new ValueModel(coder, new ContextTable(ValueModel.VALUE_ROW_SIZE));
+              ValueModel model = new ValueModel(coder, new ContextTable(), 0);
               for (int context = 1; context <= 100_000; context++) {
                 model.selectContext(context);
               }
@@ -85,10 +86,51 @@ class EntropyCoderTest {
         assertRoundTrip(
             new long[3_000_000],
             coder -> {
-              ValueModel model = new ValueModel(coder, new ContextTable(ValueModel.FLAG_ROW_SIZE));
+              ValueModel model = new ValueModel(coder, new ContextTable(), 0);
               return value -> Quantizers.toBit(model.selectContext(0).codeFlag(value != 0));
             });
     assertThat(frame).hasSizeLessThan(24);
+  }
+
+  @Property(tries = 100, seed = "1")
+  void changesRoundTripWithAnyPrediction(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int step = 1 + random.nextInt(3);
+    long[] changes = LongStream.generate(() -> step * (random.nextLong() >> random.nextInt(8, 64))).limit(2000).toArray();
+    float[] oddValues = {0, 1e-30f, 1e30f, Float.POSITIVE_INFINITY};
+    assertRoundTrip(
+        changes,
+        coder -> {
+          DistributionCoder model = new DistributionCoder(createStream(coder), 1);
+          SplittableRandom predictions = new SplittableRandom(~seed);
+          DoubleSupplier magnitudes =
+              () -> predictions.nextInt(20) == 0 ? oddValues[predictions.nextInt(oddValues.length)] : Math.exp(3 * predictions.nextGaussian());
+          return change ->
+              model.codeAnchoredChange(
+                  change,
+                  (long) step * predictions.nextInt(-3, 4),
+                  step,
+                  (float) magnitudes.getAsDouble() * (predictions.nextBoolean() ? 1 : -1),
+                  (float) magnitudes.getAsDouble(),
+                  0);
+        });
+  }
+
+  /** A count that overflowed would make the usual symbol cost 16 bits. */
+  @Example
+  void countsSaturateOnConstantChanges() {
+    byte[] frame =
+        assertRoundTrip(
+            new long[1_000_000],
+            coder -> {
+              DistributionCoder model = new DistributionCoder(createStream(coder), 1);
+              return change -> model.codeChange(change, 1, 0, 0.1f, 0);
+            });
+    assertThat(frame).hasSizeLessThan(128);
+  }
+
+  private static StreamState createStream(RangeCoder coder) {
+    return new StreamState(StreamState.Model.FAST, Precision.STANDARD, coder, new TrackDictionary(null), null);
   }
 
   /** Symbol 1 is the middle half of the interval, so a run of it keeps the centre undecided. */
@@ -101,12 +143,12 @@ class EntropyCoderTest {
 
   private static byte[] assertRoundTrip(
       long[] values, Function<RangeCoder, LongUnaryOperator> createModel) {
-    RangeCoder encoder = new RangeCoder(true);
-    encoder.startCoding(new byte[0]);
+    RangeCoder encoder = new RangeCoder();
+    encoder.startCoding(true, new byte[0]);
     assertThat(LongStream.of(values).map(createModel.apply(encoder)).toArray()).isEqualTo(values);
     byte[] frame = encoder.finishEncoding();
-    RangeCoder decoder = new RangeCoder(false);
-    decoder.startCoding(frame);
+    RangeCoder decoder = new RangeCoder();
+    decoder.startCoding(false, frame);
     assertThat(LongStream.of(new long[values.length]).map(createModel.apply(decoder)).toArray())
         .isEqualTo(values);
     decoder.finishDecoding();

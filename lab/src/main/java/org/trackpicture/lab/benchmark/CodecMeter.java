@@ -117,7 +117,7 @@ final class CodecMeter {
   }
 
   private TrackEncoder createEncoder(@Nullable CodeLengths statistics) {
-    TrackEncoder encoder = new TrackEncoder(precision, statistics);
+    TrackEncoder encoder = new TrackEncoder(precision, null, statistics);
     encoder.setMinimizesBits(minimizesBits);
     return encoder;
   }

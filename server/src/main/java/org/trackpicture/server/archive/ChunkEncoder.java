@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.LogEncoder;
 import org.trackpicture.core.track.Precision;
@@ -17,14 +17,12 @@ final class ChunkEncoder {
   /** A chunk with more states rounds their times up, to 4 bits each. */
   static final int MAX_EXACT_STATE_COUNT = 4_000;
 
-  /** Each bucket takes 0.1 MB of heap. journal/track-history.md has the trade-off with reads. */
+  /** Each bucket takes about 30 KB of heap. journal/track-history.md has the trade-off with reads. */
   private static final int MAX_BUCKET_COUNT = 256;
 
   private static final int MIN_BUCKET_COUNT = 16;
   private static final int TRACKS_PER_BUCKET = 100;
   private static final int ROUNDED_TIME_COUNT = 16;
-  private static final Comparator<ShownState> FRAME_ORDER =
-      Comparator.comparing(ShownState::track, ShownState.TIME_INDEX_ORDER);
 
   private final Precision precision;
   private final @Nullable LogEncoder[] encoders;
@@ -37,31 +35,31 @@ final class ChunkEncoder {
     this.precision = precision;
   }
 
-  /** The times of {@code states} must be in {@code period}. */
-  ByteBuffer encodeChunk(List<ShownState> states, Period period) {
+  /**
+   * The times of {@code states} must be in {@code period}. The models that a segment's first
+   * picture has trained would be most of the encoders' memory, so {@code isPicture} discards them.
+   */
+  ByteBuffer encodeChunk(ShownStates states, Period period, boolean isPicture) {
     long durationMillis = period.untilMillis() - period.sinceMillis();
     int stepMillis =
-        states.size() <= MAX_EXACT_STATE_COUNT
+        states.getCount() <= MAX_EXACT_STATE_COUNT
             ? 1
             : Math.toIntExact(durationMillis / ROUNDED_TIME_COUNT + 1);
-    List<List<ShownState>> buckets = new ArrayList<>(encoders.length);
-    for (int bucket = 0; bucket < encoders.length; bucket++) {
-      buckets.add(new ArrayList<>(states.size() / encoders.length * 3 / 2));
-    }
-    // Sorting numbers leaves only equal hashes to FRAME_ORDER, whose comparisons miss the cache.
-    long[] keys = new long[states.size()];
-    Arrays.setAll(keys, index -> (long) states.get(index).track().id().hashCode() << 32 | index);
-    Arrays.sort(keys);
-    for (long key : keys) {
-      ShownState state = states.get((int) key);
-      buckets.get(ChunkHeader.getBucket(state.track().id(), encoders.length)).add(state);
+    IntArrayList[] buckets = new IntArrayList[encoders.length];
+    Arrays.setAll(buckets, bucket -> new IntArrayList(states.getCount() / buckets.length * 3 / 2, -1));
+    for (int index = 0; index < states.getCount(); index++) {
+      buckets[ChunkHeader.getBucket(states.idHashes.getInt(index), buckets.length)].addInt(index);
     }
     ByteWriter index = new ByteWriter();
     ByteWriter frames = new ByteWriter();
     int previousBucket = 0;
     for (int bucket = 0; bucket < encoders.length; bucket++) {
-      if (!buckets.get(bucket).isEmpty()) {
-        byte[] frame = encodeFrame(bucket, buckets.get(bucket), period, stepMillis);
+      if (!buckets[bucket].isEmpty()) {
+        LogEncoder encoder = getEncoder(bucket);
+        byte[] frame = encodeFrame(encoder, states, buckets[bucket], period, stepMillis);
+        if (isPicture) {
+          encoder.resetModels();
+        }
         index.writeUnsigned((long) bucket - previousBucket).writeUnsigned(frame.length);
         frames.writeRemainingBytes(frame);
         previousBucket = bucket;
@@ -78,27 +76,31 @@ final class ChunkEncoder {
         .flip();
   }
 
-  private byte[] encodeFrame(int bucket, List<ShownState> states, Period period, int stepMillis) {
+  private LogEncoder getEncoder(int bucket) {
     LogEncoder encoder = encoders[bucket];
     if (encoder == null) {
       encoder = new LogEncoder(precision, List.of());
       encoders[bucket] = encoder;
     }
-    states.sort(FRAME_ORDER);
+    return encoder;
+  }
+
+  private static byte[] encodeFrame(
+      LogEncoder encoder, ShownStates states, IntArrayList indexes, Period period, int stepMillis) {
+    List<TrackState> tracks = new ArrayList<>(indexes.size());
+    indexes.forEachInt(index -> tracks.add(states.tracks.get(index)));
+    IntArrayList order = new IntArrayList(indexes.size(), -1);
+    byte[] frame = encoder.encodeFrame(tracks, index -> order.addInt(indexes.getInt(index)));
     int bitCount = ChunkHeader.getTimeBitCount(period, stepMillis);
-    BitSet timeBits = new BitSet(states.size() * bitCount);
-    List<TrackState> tracks = new ArrayList<>(states.size());
-    for (ShownState state : states) {
-      long stepCount = (period.untilMillis() - state.shownAtMillis()) / stepMillis;
-      for (long bits = stepCount; bits != 0; bits &= bits - 1) {
-        timeBits.set(tracks.size() * bitCount + Long.numberOfTrailingZeros(bits));
-      }
-      tracks.add(state.track());
+    // The last long takes the part of a time that does not fit the one before.
+    long[] timeBits = new long[order.size() * bitCount / Long.SIZE + 2];
+    for (int rank = 0; rank < order.size(); rank++) {
+      long stepCount = (period.untilMillis() - states.shownAtMillis.getLong(order.getInt(rank))) / stepMillis;
+      int offset = rank * bitCount;
+      timeBits[offset / Long.SIZE] |= stepCount << offset;
+      timeBits[offset / Long.SIZE + 1] |= stepCount >>> 1 >>> ~offset;
     }
     return ChunkHeader.appendChecksum(
-        new ByteWriter()
-            .writeBytes(timeBits.toByteArray())
-            .writeRemainingBytes(encoder.encodeFrame(tracks))
-            .toByteArray());
+        new ByteWriter().writeBytes(BitSet.valueOf(timeBits).toByteArray()).writeRemainingBytes(frame).toByteArray());
   }
 }

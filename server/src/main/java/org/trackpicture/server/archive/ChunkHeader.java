@@ -8,7 +8,7 @@ import org.trackpicture.core.wire.MalformedDataException;
 /**
  * Describes one append to a segment file. A chunk is this header, an index of bucket numbers and
  * frame lengths, the frames, and the header again, so that the end of a file gives its last time. A
- * frame holds one bucket's time indexes and codec frame. Each part ends with its checksum.
+ * frame holds one bucket's times, in the order of their decoding, and its codec frame. Each part ends with its checksum.
  *
  * @param bucketCount the same in all chunks of a segment; a read of one track decodes one bucket
  * @param stepMillis the resolution of the states' times, which count back from the period's end
@@ -17,8 +17,8 @@ record ChunkHeader(Period period, int bucketCount, int stepMillis, int indexByte
   static final int CHECKSUM_BYTES = Integer.BYTES;
   static final int BYTES = 2 * Long.BYTES + 4 * Integer.BYTES + CHECKSUM_BYTES;
 
-  static int getBucket(String trackId, int bucketCount) {
-    return Math.floorMod(Hashes.mixBits(trackId.hashCode()), bucketCount);
+  static int getBucket(int idHash, int bucketCount) {
+    return Math.floorMod(Hashes.mixBits(idHash), bucketCount);
   }
 
   static int getTimeBitCount(Period period, int stepMillis) {

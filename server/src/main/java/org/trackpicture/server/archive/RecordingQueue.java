@@ -24,16 +24,16 @@ final class RecordingQueue implements PictureRecorder {
   /**
    * A longer segment spends fewer bytes on its first picture, and makes reading a picture slower.
    */
-  private static final long STEPS_PER_TRACK = 25;
+  private static final long STEPS_PER_TRACK = 40;
 
   private static final int MIN_TRACK_COUNT = 10_000;
 
   /** The steps of {@code period}. A batch with a {@code picture} starts a segment with it. */
-  record Batch(@Nullable List<TrackState> picture, List<ShownState> steps, Period period) {}
+  record Batch(@Nullable List<TrackState> picture, ShownStates steps, Period period) {}
 
   private final List<Batch> closedBatches = new ArrayList<>();
   private @Nullable List<TrackState> picture;
-  private List<ShownState> steps = new ArrayList<>();
+  private ShownStates steps = new ShownStates();
   private boolean isRecording;
   private boolean mayStart;
   private int queuedStepCount;
@@ -52,7 +52,7 @@ final class RecordingQueue implements PictureRecorder {
         TrackState previous = step.previous();
         // No stream shows the tombstone of a track that is not live.
         if (!step.track().dropped() || (previous != null && !previous.dropped())) {
-          steps.add(new ShownState(step.track(), lastMillis));
+          steps.addState(step.track(), lastMillis);
         }
       }
       queuedStepCount += newSteps.size();
@@ -88,7 +88,7 @@ final class RecordingQueue implements PictureRecorder {
 
   /** Returns everything up to the last cycle. */
   synchronized List<Batch> takeBatches() {
-    if (isRecording && (picture != null || !steps.isEmpty() || lastMillis > batchSinceMillis)) {
+    if (isRecording && (picture != null || steps.getCount() > 0 || lastMillis > batchSinceMillis)) {
       closeBatch();
     }
     List<Batch> batches = List.copyOf(closedBatches);
@@ -140,7 +140,7 @@ final class RecordingQueue implements PictureRecorder {
   private void closeBatch() {
     closedBatches.add(new Batch(picture, steps, new Period(batchSinceMillis, lastMillis)));
     picture = null;
-    steps = new ArrayList<>();
+    steps = new ShownStates();
     batchSinceMillis = lastMillis;
   }
 }

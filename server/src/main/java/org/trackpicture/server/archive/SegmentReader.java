@@ -141,30 +141,16 @@ final class SegmentReader implements Closeable {
 
   private void addStates(
       ChunkHeader header, List<TrackState> tracks, BitSet timeBits, List<ShownState> states) {
-    int timeIndex = 0;
-    List<TrackState> selected = tracks;
-    if (trackId == null) {
-      tracks.sort(ShownState.TIME_INDEX_ORDER);
-    } else {
-      // Counting the states before one track is cheaper than the sort.
-      selected = new ArrayList<>();
-      for (TrackState track : tracks) {
-        int order = ShownState.compareIds(track.id(), trackId);
-        timeIndex += order < 0 ? 1 : 0;
-        if (order == 0) {
-          selected.add(track);
-        }
-      }
-    }
     int bitCount = ChunkHeader.getTimeBitCount(header.period(), header.stepMillis());
-    for (TrackState track : selected) {
-      long stepCount = 0;
-      for (int bit = 0; bit < bitCount; bit++) {
-        stepCount |= timeBits.get(timeIndex * bitCount + bit) ? 1L << bit : 0;
+    for (int index = 0; index < tracks.size(); index++) {
+      if (isSelected(tracks.get(index))) {
+        long stepCount = 0;
+        for (int bit = 0; bit < bitCount; bit++) {
+          stepCount |= timeBits.get(index * bitCount + bit) ? 1L << bit : 0;
+        }
+        long shownAtMillis = header.period().untilMillis() - stepCount * header.stepMillis();
+        states.add(new ShownState(tracks.get(index), shownAtMillis));
       }
-      timeIndex++;
-      states.add(
-          new ShownState(track, header.period().untilMillis() - stepCount * header.stepMillis()));
     }
   }
 
@@ -176,7 +162,7 @@ final class SegmentReader implements Closeable {
                 readBytes(channel, offset + ChunkHeader.BYTES, header.indexBytes()),
                 header.indexBytes()));
     int selectedBucket =
-        trackId == null ? -1 : ChunkHeader.getBucket(trackId, header.bucketCount());
+        trackId == null ? -1 : ChunkHeader.getBucket(trackId.hashCode(), header.bucketCount());
     ByteBuffer frames = readBytes(channel, frameOffset, trackId == null ? header.frameBytes() : 0);
     int bucket = 0;
     while (index.hasRemaining() && (trackId == null || bucket <= selectedBucket)) {

@@ -154,20 +154,17 @@ public final class TrackArchive implements AutoCloseable {
       long sinceMillis = batch.period().sinceMillis();
       store.endSegment();
       encoder = new ChunkEncoder(precision, picture.size());
-      appendChunk(
-          picture.stream().map(track -> new ShownState(track, sinceMillis)).toList(),
-          new Period(sinceMillis, sinceMillis));
+      ShownStates states = new ShownStates();
+      picture.forEach(track -> states.addState(track, sinceMillis));
+      Period period = new Period(sinceMillis, sinceMillis);
+      store.appendChunk(encoder.encodeChunk(states, period, true), period);
     }
-    appendChunk(batch.steps(), batch.period());
+    store.appendChunk(encoder.encodeChunk(batch.steps(), batch.period(), false), batch.period());
     writtenUntilMillis = batch.period().untilMillis();
     if (hasFailed) {
       hasFailed = false;
       LOGGER.info("recording the track history again");
     }
-  }
-
-  private void appendChunk(List<ShownState> states, Period period) throws IOException {
-    store.appendChunk(encoder.encodeChunk(states, period), period);
   }
 
   private void handleFailure(Throwable cause) {

@@ -104,7 +104,7 @@ public final class StreamFactory {
     return createOutboundStream(
         peerId,
         new HandshakeMessage.Started(epoch, 0, List.of()),
-        new TrackEncoder(settings.precision()),
+        new TrackEncoder(settings.precision(), settings.shardMap(), null),
         new SlotShards(settings.shardMap()));
   }
 
