@@ -129,12 +129,13 @@ final class AttributeCoder {
     int rareChanges = getRareChangeMask(attributes, previous);
     int mask =
         selectPart(Part.CHANGES, combineContexts(domain, previousDomain))
-            .codeSymbol(getChangeMask(attributes, previous) | (rareChanges == 0 ? 0 : HAS_RARE_CHANGES), MASK_BITS);
+            .codeSymbol(
+                getChangeMask(attributes, previous) | (rareChanges == 0 ? 0 : HAS_RARE_CHANGES),
+                MASK_BITS);
     int rareMask =
         (mask & HAS_RARE_CHANGES) == 0
             ? 0
-            : selectPart(Part.RARE_CHANGES, 0)
-                .codeSymbol(rareChanges, RARE_MASK_BITS);
+            : selectPart(Part.RARE_CHANGES, 0).codeSymbol(rareChanges, RARE_MASK_BITS);
     Description values =
         new Description(
                 DOMAINS[domain],
@@ -145,7 +146,8 @@ final class AttributeCoder {
                     : sharedTextCoder.codeText(attributes.cotType(), domain))
             .removeUnknownValues();
     boolean hasOtherValues =
-        (rareMask & OTHER_VALUES_CHANGED) != 0 || previous.values().getFieldMask() >= OTHER_FIELDS.get(0).getBit();
+        (rareMask & OTHER_VALUES_CHANGED) != 0
+            || previous.values().getFieldMask() >= OTHER_FIELDS.get(0).getBit();
     for (Field field : hasOtherValues ? OTHER_FIELDS : List.<Field>of()) {
       Object held = previous.values().getValue(field);
       values =
@@ -233,7 +235,9 @@ final class AttributeCoder {
     boolean hasSameValues =
         statedMask < OTHER_FIELDS.get(0).getBit()
             || OTHER_FIELDS.stream()
-                .allMatch(field -> Objects.equals(values.getValue(field), previous.values().getValue(field)));
+                .allMatch(
+                    field ->
+                        Objects.equals(values.getValue(field), previous.values().getValue(field)));
     return (hasSameValues ? 0 : OTHER_VALUES_CHANGED)
         | (attributes.view().conflicts().equals(previous.view().conflicts())
             ? 0

@@ -81,15 +81,20 @@ final class ChangeSetCoder {
     if (length == 0 && slots.length >= MIN_DENSE_SLOT_COUNT && !hasOnlyDrops) {
       int index = findLargestGapEnd(slots, slotCount);
       start = slots[index];
-      length = Math.floorMod(slots[(index + slots.length - 1) % slots.length] - start, slotCount) + 1;
+      length =
+          Math.floorMod(slots[(index + slots.length - 1) % slots.length] - start, slotCount) + 1;
     }
-    length = selectField(Field.RANGE_LENGTH, stream.group).codeCount(length == slotCount ? 0 : length + 1) - 1;
+    length =
+        selectField(Field.RANGE_LENGTH, stream.group)
+                .codeCount(length == slotCount ? 0 : length + 1)
+            - 1;
     if (length < 0) {
       start = 0;
       length = slotCount;
     } else if (length > 0) {
       int cursor = cursors[stream.group];
-      start = cursor + (int) selectField(Field.RANGE_START, stream.group).codeSigned(start - cursor);
+      start =
+          cursor + (int) selectField(Field.RANGE_START, stream.group).codeSigned(start - cursor);
       dictionary.requireSlot(length);
       cursors[stream.group] = (dictionary.requireSlot(start) + length) % slotCount;
     }
@@ -175,11 +180,19 @@ final class ChangeSetCoder {
       flagWeights.markFrequent(first);
       flagWeights.markFrequent(second);
     }
-    if (Logistic.codeBit(stream.coder, flagWeights.getRow(first), flagWeights.getRow(second), endClass, toBit(hasChanged)) != 0) {
+    if (Logistic.codeBit(
+            stream.coder,
+            flagWeights.getRow(first),
+            flagWeights.getRow(second),
+            endClass,
+            toBit(hasChanged))
+        != 0) {
       return true;
     }
     track.setSchedule(slot, EXAMINED_TIME, now);
-    if (startTime > MAX_OVERDUE_MILLIS + (period == 0 ? MAX_PERIOD_MILLIS : MAX_MISSED_PERIOD_COUNT * period)) {
+    if (startTime
+        > MAX_OVERDUE_MILLIS
+            + (period == 0 ? MAX_PERIOD_MILLIS : MAX_MISSED_PERIOD_COUNT * period)) {
       track.suspendSlot(slot, now);
     }
     return false;
@@ -199,10 +212,16 @@ final class ChangeSetCoder {
     return examinedTime;
   }
 
-  /** Codes {@code others} in the cyclic order from {@code start}, and merges them into {@code flagged}. */
-  private IntArrayList codeOtherSlots(IntArrayList others, int start, int length, IntArrayList flagged) {
+  /**
+   * Codes {@code others} in the cyclic order from {@code start}, and merges them into {@code
+   * flagged}.
+   */
+  private IntArrayList codeOtherSlots(
+      IntArrayList others, int start, int length, IntArrayList flagged) {
     int slotCount = dictionary.getSlotCount();
-    int count = selectField(Field.OTHER_COUNT, 2 * stream.group + toBit(stream.dense)).codeCount(others.size());
+    int count =
+        selectField(Field.OTHER_COUNT, 2 * stream.group + toBit(stream.dense))
+            .codeCount(others.size());
     if (count == 0) {
       return flagged;
     }
@@ -215,7 +234,8 @@ final class ChangeSetCoder {
     int nextOffset = 0;
     for (int offset : offsets) {
       nextOffset += selectField(Field.OTHER_GAP, gapClass).codeCount(offset - nextOffset);
-      flagged.addInt(dictionary.requireOccupied((start + dictionary.requireSlot(nextOffset++)) % slotCount));
+      flagged.addInt(
+          dictionary.requireOccupied((start + dictionary.requireSlot(nextOffset++)) % slotCount));
     }
     int[] slots = flagged.toIntArray();
     Arrays.sort(slots);

@@ -23,7 +23,9 @@ public final class CodecSnapshot {
   private static final int SLOTS_PER_PART = 256;
   private static final int MODEL_BYTES_PER_PART = 16 * 1024;
 
-  /** The predictors of more slots would take over 10 MB, so the stream learns them again instead. */
+  /**
+   * The predictors of more slots would take over 10 MB, so the stream learns them again instead.
+   */
   private static final int MAX_PREDICTOR_SLOT_COUNT = 150_000;
 
   /** Builds a decoder from all parts, in their order. */
@@ -32,18 +34,23 @@ public final class CodecSnapshot {
     private ByteWriter models = new ByteWriter();
 
     /** {@code deduplicator} can replace each state that the stream holds by an equal one. */
-    public Reader(Precision precision, @Nullable ShardMap shardMap, UnaryOperator<TrackState> deduplicator) {
+    public Reader(
+        Precision precision, @Nullable ShardMap shardMap, UnaryOperator<TrackState> deduplicator) {
       stream = new TrackStream(precision, new TrackDictionary(shardMap), null);
       // Building the index only in TrackDecoder.convertToEncoder would delay the first frame.
       stream.dictionary.getSlotIndex();
       stream.dictionary.deduplicator = deduplicator;
     }
 
-    /** Passes the tracks of {@code part} to {@code handler}. Returns the decoder after the last part. */
+    /**
+     * Passes the tracks of {@code part} to {@code handler}. Returns the decoder after the last
+     * part.
+     */
     public @Nullable TrackDecoder addPart(byte[] part, TrackDecoder.StateHandler handler) {
       ByteReader reader = new ByteReader(part);
       if (reader.readBoolean()) {
-        List<TrackState> states = new TrackDecoder(stream.precision).decodeFrame(reader.readBytes());
+        List<TrackState> states =
+            new TrackDecoder(stream.precision).decodeFrame(reader.readBytes());
         for (int index : reader.readList(ByteReader::readUnsignedInt)) {
           if (index < states.size()) {
             handler.handleState(stream.dictionary.appendSlot(states.get(index)), states.get(index));
@@ -90,9 +97,7 @@ public final class CodecSnapshot {
     } else {
       int startOffset = modelOffset;
       modelOffset = Math.min(models.length, modelOffset + MODEL_BYTES_PER_PART);
-      writer
-          .writeBytes(deflateModels(startOffset))
-          .writeBoolean(isComplete());
+      writer.writeBytes(deflateModels(startOffset)).writeBoolean(isComplete());
     }
     return writer.toByteArray();
   }
@@ -115,7 +120,8 @@ public final class CodecSnapshot {
       byte[] output = new byte[MODEL_BYTES_PER_PART];
       return Arrays.copyOf(output, inflater.inflate(output));
     } catch (DataFormatException exception) {
-      throw new MalformedDataException("a part of the models is damaged: " + exception.getMessage());
+      throw new MalformedDataException(
+          "a part of the models is damaged: " + exception.getMessage());
     } finally {
       inflater.end();
     }
@@ -125,10 +131,16 @@ public final class CodecSnapshot {
   private void writeSlots(int endSlot, ByteWriter writer) {
     TrackEncoder encoder = new TrackEncoder(precision);
     List<TrackState> states =
-        IntStream.range(nextSlot, endSlot).filter(dictionary::isOccupied).mapToObj(dictionary::getState).toList();
+        IntStream.range(nextSlot, endSlot)
+            .filter(dictionary::isOccupied)
+            .mapToObj(dictionary::getState)
+            .toList();
     writer.writeBytes(encoder.encodeFrame(states)).writeUnsigned(endSlot - nextSlot);
     for (; nextSlot < endSlot; nextSlot++) {
-      writer.writeUnsigned(dictionary.isOccupied(nextSlot) ? encoder.getSlot(dictionary.getId(nextSlot)) : states.size());
+      writer.writeUnsigned(
+          dictionary.isOccupied(nextSlot)
+              ? encoder.getSlot(dictionary.getId(nextSlot))
+              : states.size());
     }
   }
 }

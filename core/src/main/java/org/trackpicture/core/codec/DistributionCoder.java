@@ -26,10 +26,13 @@ final class DistributionCoder {
   /** The frequencies follow a count whenever it doubles, and at least after this many symbols. */
   private static final int MAX_REBUILD_INTERVAL = 128;
 
-  private static final int MAX_COUNT_SUM = Character.MAX_VALUE - (MAX_REBUILD_INTERVAL + 1) * COUNT_UNIT;
+  private static final int MAX_COUNT_SUM =
+      Character.MAX_VALUE - (MAX_REBUILD_INTERVAL + 1) * COUNT_UNIT;
   private static final int PRIOR_COUNT_SUM = 32 * COUNT_UNIT;
 
-  /** Neighbouring contexts share a row until it has this sum. Each then starts from a fifth of it. */
+  /**
+   * Neighbouring contexts share a row until it has this sum. Each then starts from a fifth of it.
+   */
   private static final int SHARED_COUNT_SUM = 1000 * COUNT_UNIT;
 
   /** A scale's class counts quarter octaves from 2 to this power. */
@@ -69,27 +72,36 @@ final class DistributionCoder {
         : sign * step * codeCount(sign * change / step, Math.abs(mean) / step, scale / step, shape);
   }
 
-  /** As {@link #codeChange}, where the one change {@code anchor} is more probable than its neighbours. */
+  /**
+   * As {@link #codeChange}, where the one change {@code anchor} is more probable than its
+   * neighbours.
+   */
   long codeAnchoredChange(long change, long anchor, int step, float mean, float scale, int shape) {
     float distance = Math.abs(mean - anchor);
     // The rows learn an anchor that is near the mean.
     if (distance + scale / 4 < 2 * step || distance > MAX_ANCHOR_DISTANCE * scale) {
       return codeChange(change, step, mean, scale, shape);
     }
-    int context = combineContexts(shape, toRealClass(distance / scale), toRealClass(scale / step) / 2);
+    int context =
+        combineContexts(shape, toRealClass(distance / scale), toRealClass(scale / step) / 2);
     if (rareModel.selectContext(context).codeFlag(change == anchor)) {
       return anchor;
     }
     // The values beyond the anchor, seen from the mean, close its gap.
     int shift = mean < anchor ? step : -step;
-    long result = codeChange((change - anchor) * shift > 0 ? change - shift : change, step, mean, scale, shape);
+    long result =
+        codeChange(
+            (change - anchor) * shift > 0 ? change - shift : change, step, mean, scale, shape);
     return (result - anchor) * shift >= 0 ? result + shift : result;
   }
 
   private long codeCount(long count, float mean, float scale, int shape) {
     int eighths = (int) (8 * mean) & ((1 << 30) - 1);
     int base = (eighths + 4) >> 3;
-    int scaleClass = Math.max(0, (Float.floatToRawIntBits(scale) >> 21) - 4 * (Float.MAX_EXPONENT + MIN_SCALE_EXPONENT));
+    int scaleClass =
+        Math.max(
+            0,
+            (Float.floatToRawIntBits(scale) >> 21) - 4 * (Float.MAX_EXPONENT + MIN_SCALE_EXPONENT));
     if (scaleClass >= WIDE_SCALE_CLASS) {
       return codeWideCount(count, base, Math.min(scaleClass, 127), shape);
     }
@@ -102,7 +114,8 @@ final class DistributionCoder {
     long origin = base - (1L << lowBitCount >> 1);
     long offset = count - origin;
     int meanClass = Math.min(CENTRE, base >> lowBitCount);
-    long highPart = codeResidual(offset >> lowBitCount, meanClass, WIDE_SCALE_CLASS + scaleClass % 4, shape);
+    long highPart =
+        codeResidual(offset >> lowBitCount, meanClass, WIDE_SCALE_CLASS + scaleClass % 4, shape);
     return origin + (highPart << lowBitCount) + coder.codeRawBits(offset, lowBitCount);
   }
 
@@ -113,7 +126,9 @@ final class DistributionCoder {
       context = selectNewContext(meanClass, scaleClass, shape);
       row = table.getRow(context);
     }
-    int symbol = coder.codeSymbol(row, 0, CENTRE + Quantizers.limitMagnitude(residual, CENTRE), SYMBOL_COUNT);
+    int symbol =
+        coder.codeSymbol(
+            row, 0, CENTRE + Quantizers.limitMagnitude(residual, CENTRE), SYMBOL_COUNT);
     row[symbol + 1] += 1 << COUNT_SHIFT;
     int count = row[symbol + 1] >>> COUNT_SHIFT;
     if ((count & (count - 1) & (MAX_REBUILD_INTERVAL - 1)) == 0) {
@@ -141,7 +156,8 @@ final class DistributionCoder {
       double mean = ((meanClass & ~sharedBits) + (sharedBits + 1) / 2.0) / 8;
       double scale = Math.scalb(2 + (scaleClass & 2) * 0.375, MIN_SCALE_EXPONENT + scaleClass / 4);
       boolean isWide = scaleClass >= WIDE_SCALE_CLASS;
-      setPrior(sharedContext, isWide ? 0 : mean - Math.floor(mean + 0.5), isWide ? scale / 2 : scale);
+      setPrior(
+          sharedContext, isWide ? 0 : mean - Math.floor(mean + 0.5), isWide ? scale / 2 : scale);
     }
     int[] sharedRow = table.getRow(sharedContext);
     if (sumCounts(sharedRow) < SHARED_COUNT_SUM) {
@@ -149,7 +165,8 @@ final class DistributionCoder {
     }
     int context = getContext(meanClass, scaleClass, shape);
     for (int index = 1; index <= SYMBOL_COUNT; index++) {
-      table.getRow(context)[index] = (1 + (sharedRow[index] >>> Character.SIZE) / 5) << Character.SIZE;
+      table.getRow(context)[index] =
+          (1 + (sharedRow[index] >>> Character.SIZE) / 5) << Character.SIZE;
     }
     rebuildFrequencies(context);
     return context;
@@ -161,8 +178,10 @@ final class DistributionCoder {
     for (int symbol = 0; symbol < SYMBOL_COUNT; symbol++) {
       double error = (symbol - CENTRE + 0.5 - mean) / scale;
       error *= 1 + 0.5 * Math.min(4, Math.abs(error));
-      double end = symbol == SYMBOL_COUNT - 1 ? 1 : 0.5 + 0.5 * error / Math.sqrt(1 + error * error);
-      table.getRow(context)[symbol + 1] = (1 + (int) ((end - start) * PRIOR_COUNT_SUM)) << Character.SIZE;
+      double end =
+          symbol == SYMBOL_COUNT - 1 ? 1 : 0.5 + 0.5 * error / Math.sqrt(1 + error * error);
+      table.getRow(context)[symbol + 1] =
+          (1 + (int) ((end - start) * PRIOR_COUNT_SUM)) << Character.SIZE;
       start = end;
     }
     rebuildFrequencies(context);

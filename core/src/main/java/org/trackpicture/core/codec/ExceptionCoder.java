@@ -43,10 +43,7 @@ final class ExceptionCoder {
   /** Those of the previous update. Drops and changes of owner come in runs. */
   private final int[] lastExceptions;
 
-  ExceptionCoder(
-      StreamState stream,
-      AccuracyCoder accuracyCoder,
-      OwnershipCoder ownershipCoder) {
+  ExceptionCoder(StreamState stream, AccuracyCoder accuracyCoder, OwnershipCoder ownershipCoder) {
     this.stream = stream;
     this.accuracyCoder = accuracyCoder;
     this.ownershipCoder = ownershipCoder;
@@ -59,8 +56,10 @@ final class ExceptionCoder {
     lastExceptions = stream.createLearnedArray(1, 0);
   }
 
-  int codeExceptions(int slot, TrackState state, Observation previous, int fieldMask, RoundingSteps steps) {
-    int exceptions = stream.coder.isEncoding() ? findExceptions(slot, state, previous, fieldMask, steps) : 0;
+  int codeExceptions(
+      int slot, TrackState state, Observation previous, int fieldMask, RoundingSteps steps) {
+    int exceptions =
+        stream.coder.isEncoding() ? findExceptions(slot, state, previous, fieldMask, steps) : 0;
     int historyClass = 0;
     if (stream.model == StreamState.Model.FULL) {
       stream.variables.selectSlot(slot);
@@ -91,7 +90,8 @@ final class ExceptionCoder {
     return exceptions;
   }
 
-  private int findExceptions(int slot, TrackState state, Observation previous, int fieldMask, RoundingSteps steps) {
+  private int findExceptions(
+      int slot, TrackState state, Observation previous, int fieldMask, RoundingSteps steps) {
     Observation observation = state.observation();
     Attributes attributes = state.attributes();
     long version = dictionary.getVersion(slot);
@@ -106,15 +106,19 @@ final class ExceptionCoder {
     }
     if (observation.time() == previous.time() && observation.equals(previous)) {
       exceptions |= OBSERVATION_UNCHANGED;
-    } else if (newSteps.bits() != 0 && !ObservationFields.isRounded(observation, previous, newSteps, stream.precision)) {
+    } else if (newSteps.bits() != 0
+        && !ObservationFields.isRounded(observation, previous, newSteps, stream.precision)) {
       exceptions |= UNROUNDED;
     }
     boolean isPredictable =
         version != 0
-            && (observation.course() == Observation.UNKNOWN || ObservationFields.isInCircle(observation.course(), stream.precision));
+            && (observation.course() == Observation.UNKNOWN
+                || ObservationFields.isInCircle(observation.course(), stream.precision));
     return exceptions
         | (OwnershipCoder.getPair(state) == dictionary.getOwnership(slot) ? 0 : OWNERSHIP_CHANGED)
-        | (Generations.getGeneration(state.version()) == Generations.getGeneration(version) ? 0 : GENERATION_CHANGED)
+        | (Generations.getGeneration(state.version()) == Generations.getGeneration(version)
+            ? 0
+            : GENERATION_CHANGED)
         | (state.dropped() ? DROPPED : 0)
         | (ObservationFields.getFieldMask(observation) == fieldMask ? 0 : FIELDS_CHANGED)
         | (isPredictable ? 0 : OBSERVATION_ABSOLUTE);

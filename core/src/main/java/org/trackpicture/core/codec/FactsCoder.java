@@ -97,9 +97,11 @@ final class FactsCoder {
     // Most facts are one report of the shown values, which can have stated an unknown affiliation.
     Description shown = coded.values();
     for (int variant = 0; variant < (shown.affiliation() == null ? 2 : 1); variant++) {
-      Description stated = variant == 0 ? shown : shown.withValue(Field.AFFILIATION, Affiliation.UNKNOWN);
+      Description stated =
+          variant == 0 ? shown : shown.withValue(Field.AFFILIATION, Affiliation.UNKNOWN);
       StoredFacts predicted =
-          new StoredFacts(TrackFacts.NONE, time, coded.source(), stated, stream.precision.toMillis(time));
+          new StoredFacts(
+              TrackFacts.NONE, time, coded.source(), stated, stream.precision.toMillis(time));
       int reportContext = 4 * context + variant + 2 * Quantizers.toBit(shown.affiliation() == null);
       if (selectPart(Part.IS_ONE_REPORT, reportContext).codeFlag(stored.equals(predicted))) {
         return predicted;
@@ -130,8 +132,7 @@ final class FactsCoder {
               context));
     }
     return StoredFacts.of(
-        codeRemainder(facts, previous.facts(), coded.decisions())
-            .withSources(List.copyOf(sources)),
+        codeRemainder(facts, previous.facts(), coded.decisions()).withSources(List.copyOf(sources)),
         time);
   }
 

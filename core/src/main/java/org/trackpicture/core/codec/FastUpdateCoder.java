@@ -56,7 +56,8 @@ final class FastUpdateCoder implements UpdateCoder {
   @Override
   public IntArrayList codeSlots(FramePlan plan) {
     int updateCount = model.codeCount(UPDATE_COUNT_CONTEXT, plan.getUpdateCount());
-    int context = FIRST_GAP_CONTEXT + Quantizers.toOctave(dictionary.getSlotCount() / (updateCount + 1));
+    int context =
+        FIRST_GAP_CONTEXT + Quantizers.toOctave(dictionary.getSlotCount() / (updateCount + 1));
     // The list grows with the input, because a malformed frame can have any updateCount.
     IntArrayList slots = new IntArrayList(Math.min(updateCount, 1024), -1);
     int slot = 0;
@@ -129,8 +130,12 @@ final class FastUpdateCoder implements UpdateCoder {
     float north = 0;
     float east = 0;
     if (deadReckoning.hasVelocities(speed, course, previous)) {
-      north = deadReckoning.getNorthVelocity(speed, course) + deadReckoning.getNorthVelocity(previous.speed(), previous.course());
-      east = deadReckoning.getEastVelocity(speed, course) + deadReckoning.getEastVelocity(previous.speed(), previous.course());
+      north =
+          deadReckoning.getNorthVelocity(speed, course)
+              + deadReckoning.getNorthVelocity(previous.speed(), previous.course());
+      east =
+          deadReckoning.getEastVelocity(speed, course)
+              + deadReckoning.getEastVelocity(previous.speed(), previous.course());
     }
     int latitude =
         codeAxis(
@@ -161,8 +166,7 @@ final class FastUpdateCoder implements UpdateCoder {
     long result = predicted + model.codeSigned(context, time - predicted);
     lagModel.addError(
         lagClass,
-        limitMagnitude(
-            (stream.frameTime - result) * unitMillis - lag, MAX_LAG_ERROR * unitMillis));
+        limitMagnitude((stream.frameTime - result) * unitMillis - lag, MAX_LAG_ERROR * unitMillis));
     stream.attributeBits(CodeLengths.Part.TIME);
     return result;
   }
@@ -177,6 +181,7 @@ final class FastUpdateCoder implements UpdateCoder {
   }
 
   private long codeMultiple(int context, long value, int step) {
-    return step * model.codeSigned(context, step > 1 && stream.coder.isEncoding() ? value / step : value);
+    return step
+        * model.codeSigned(context, step > 1 && stream.coder.isEncoding() ? value / step : value);
   }
 }

@@ -58,7 +58,11 @@ final class FrameCoder {
         endIndex++;
       }
       int remainingCount = endIndex - index;
-      finishState(slot, stateCoder.codeUpdate(slot, plan.getState(index), remainingCount), remainingCount, handler);
+      finishState(
+          slot,
+          stateCoder.codeUpdate(slot, plan.getState(index), remainingCount),
+          remainingCount,
+          handler);
     }
     int newStateCount = headerModel.codeCount(NEW_STATE_COUNT, plan.getNewStateCount());
     stream.attributeBits(CodeLengths.Part.FRAME_HEADER);
@@ -82,17 +86,26 @@ final class FrameCoder {
       return;
     }
     int lastGroup = lastHeader[0];
-    stream.group = fullHeaderModel.selectContext(-1 - lastGroup).codeSymbol(plan.group, Integer.numberOfTrailingZeros(ChangeSetCoder.GROUP_COUNT));
+    stream.group =
+        fullHeaderModel
+            .selectContext(-1 - lastGroup)
+            .codeSymbol(plan.group, Integer.numberOfTrailingZeros(ChangeSetCoder.GROUP_COUNT));
     // The clocks of two groups can differ.
     long interval = plan.time - stream.frameTime;
-    interval = lastHeader[1] + fullHeaderModel.selectContext(Quantizers.toBit(stream.group == lastGroup)).codeSigned(interval - lastHeader[1]);
+    interval =
+        lastHeader[1]
+            + fullHeaderModel
+                .selectContext(Quantizers.toBit(stream.group == lastGroup))
+                .codeSigned(interval - lastHeader[1]);
     stream.frameTime += interval;
     lastHeader[0] = stream.group;
-    lastHeader[1] = stream.group == lastGroup ? Math.max(0, Quantizers.limitMagnitude(interval, 1000)) : 0;
+    lastHeader[1] =
+        stream.group == lastGroup ? Math.max(0, Quantizers.limitMagnitude(interval, 1000)) : 0;
     int unitMillis = stream.precision.millisPerTimeUnit;
     int fraction = (plan.extraMillis << TIME_FRACTION_BITS) / unitMillis;
     fraction = fullHeaderModel.selectContext(3).codeSymbol(fraction, TIME_FRACTION_BITS);
-    stream.frameMillis = (int) stream.frameTime * unitMillis + (fraction * unitMillis >> TIME_FRACTION_BITS);
+    stream.frameMillis =
+        (int) stream.frameTime * unitMillis + (fraction * unitMillis >> TIME_FRACTION_BITS);
   }
 
   /** Codes the states of the track at {@code rank}, and returns their number. */
@@ -109,7 +122,8 @@ final class FrameCoder {
   }
 
   /** {@code remainingCount} counts {@code state} and the track's later ones in the frame. */
-  private void finishState(int slot, TrackState state, int remainingCount, TrackDecoder.StateHandler handler) {
+  private void finishState(
+      int slot, TrackState state, int remainingCount, TrackDecoder.StateHandler handler) {
     if (remainingCount == 1 && state.dropped()) {
       dictionary.freeSlot(slot);
     }

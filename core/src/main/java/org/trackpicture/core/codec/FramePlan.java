@@ -16,7 +16,9 @@ final class FramePlan {
   /** Numbers with a common prefix ascend in this order, which makes their differences small. */
   static final Comparator<String> ID_ORDER =
       (first, second) ->
-          first.length() == second.length() ? first.compareTo(second) : first.length() - second.length();
+          first.length() == second.length()
+              ? first.compareTo(second)
+              : first.length() - second.length();
 
   static final FramePlan EMPTY = new FramePlan(List.of(), new TrackDictionary(null));
 

@@ -20,7 +20,9 @@ import org.trackpicture.core.wire.MalformedDataException;
  * the course, the altitude and then the position, each with the help of those before it.
  */
 final class FullUpdateCoder implements UpdateCoder {
-  /** After a frame with fewer updates, the next probably needs too few of the rows that are in use. */
+  /**
+   * After a frame with fewer updates, the next probably needs too few of the rows that are in use.
+   */
   private static final int MIN_PREFETCHING_COUNT = 100;
 
   /** Limits the memory that a malformed frame can claim. */
@@ -94,10 +96,18 @@ final class FullUpdateCoder implements UpdateCoder {
   public Observation codeObservation(
       int slot, Observation observation, Observation previous, int fieldMask, RoundingSteps steps) {
     float lastIntervalMillis = stream.variables.getReal(PeriodModel.LAST_INTERVAL);
-    long time = previous.time() + timingCoder.codeInterval(slot, observation.time() - previous.time());
+    long time =
+        previous.time() + timingCoder.codeInterval(slot, observation.time() - previous.time());
     stream.attributeBits(CodeLengths.Part.TIME);
     int domain = stream.dictionary.getDomain(slot);
-    UpdateStep update = UpdateStep.create(time - previous.time(), lastIntervalMillis, timingCoder.periodModel.getSampleCount(), domain, steps, precision);
+    UpdateStep update =
+        UpdateStep.create(
+            time - previous.time(),
+            lastIntervalMillis,
+            timingCoder.periodModel.getSampleCount(),
+            domain,
+            steps,
+            precision);
     speedCoder.relativeError = 0;
     int speed =
         (fieldMask & SPEED_BIT) == 0 || previous.speed() == Observation.UNKNOWN
@@ -118,7 +128,8 @@ final class FullUpdateCoder implements UpdateCoder {
     stream.attributeBits(CodeLengths.Part.POSITION);
     return stream.coder.isEncoding()
         ? observation
-        : new Observation(time, positionCoder.latitude, positionCoder.longitude, altitude, speed, course);
+        : new Observation(
+            time, positionCoder.latitude, positionCoder.longitude, altitude, speed, course);
   }
 
   @Override
@@ -133,7 +144,8 @@ final class FullUpdateCoder implements UpdateCoder {
 
   private int codeSpeed(int speed, int previousSpeed, UpdateStep update) {
     // A speed tends to return to that of similar objects.
-    int limitedSpeed = Math.abs(Quantizers.limitMagnitude(previousSpeed, Quantizers.MAX_LEARNED_CHANGE));
+    int limitedSpeed =
+        Math.abs(Quantizers.limitMagnitude(previousSpeed, Quantizers.MAX_LEARNED_CHANGE));
     int meanSpeed = meanSpeeds[update.domain()] >> MEAN_SPEED_SHIFT;
     meanSpeeds[update.domain()] += limitedSpeed - meanSpeed;
     speedCoder.evidence = (meanSpeed - limitedSpeed) / (meanSpeed + limitedSpeed + 1f);
@@ -141,10 +153,12 @@ final class FullUpdateCoder implements UpdateCoder {
     long base = ObservationFields.getBaseSpeed(previousSpeed, step);
     float deviation = (float) update.rounding().getSpeedDeviation();
     int restClass = Math.max(0, MAX_REST_CLASS - toOctave(previousSpeed));
-    return (int) (base + speedCoder.codeChange(speed - base, -base, step, deviation, restClass, update));
+    return (int)
+        (base + speedCoder.codeChange(speed - base, -base, step, deviation, restClass, update));
   }
 
-  private int codeCourse(Observation observation, int speed, Observation previous, UpdateStep update) {
+  private int codeCourse(
+      Observation observation, int speed, Observation previous, UpdateStep update) {
     courseCoder.evidence = positionCoder.getCourseEvidence();
     courseCoder.otherError = speedCoder.relativeError;
     long change =
@@ -155,7 +169,8 @@ final class FullUpdateCoder implements UpdateCoder {
             (float) update.rounding().getCourseDeviation(),
             Math.max(0, MAX_REST_CLASS - toOctave((long) speed + previous.speed())),
             update);
-    return Angles.addChange(previous.course(), change, ObservationFields.getCourseModulus(precision));
+    return Angles.addChange(
+        previous.course(), change, ObservationFields.getCourseModulus(precision));
   }
 
   private int codeAltitude(int altitude, int previousAltitude, UpdateStep update) {

@@ -59,8 +59,7 @@ public final class LogDecoder {
 
   /** Returns an independent decoder in the same state. It copies only arrays. */
   public LogDecoder createCopy() {
-    LogDecoder copy =
-        new LogDecoder(stream.precision, stream.dictionary.createCopy());
+    LogDecoder copy = new LogDecoder(stream.precision, stream.dictionary.createCopy());
     copy.stream.readModels(new ByteReader(stream.writeModels(new ByteWriter()).toByteArray()));
     return copy;
   }

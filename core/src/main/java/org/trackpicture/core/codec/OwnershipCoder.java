@@ -66,7 +66,9 @@ final class OwnershipCoder {
         rank >= 0
             ? loadPair(recentPairs, rank)
             : toPair(
-                getEpoch(newest) + (int) selectField(Field.EPOCH, 0).codeSigned(getEpoch(pair) - getEpoch(newest)),
+                getEpoch(newest)
+                    + (int)
+                        selectField(Field.EPOCH, 0).codeSigned(getEpoch(pair) - getEpoch(newest)),
                 (int) selectField(Field.OWNER, 0).codeSigned(getOwnerId(pair)));
     System.arraycopy(recentPairs, 0, recentPairs, 2, 2 * (rank >= 0 ? rank : RECENT_COUNT - 1));
     storePair(recentPairs, 0, result);

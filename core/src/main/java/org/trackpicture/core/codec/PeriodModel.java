@@ -3,7 +3,10 @@ package org.trackpicture.core.codec;
 import static org.trackpicture.core.codec.Quantizers.getGain;
 import static org.trackpicture.core.codec.Quantizers.limitReal;
 
-/** Learns the reporting period of the selected track, and how well it predicts. Times are in milliseconds. */
+/**
+ * Learns the reporting period of the selected track, and how well it predicts. Times are in
+ * milliseconds.
+ */
 final class PeriodModel {
   static final int VARIABLE_COUNT = 6;
 
@@ -21,7 +24,10 @@ final class PeriodModel {
   /** The share of recent intervals that were whole seconds, as from a 1 Hz receiver. */
   private static final int WHOLE_SECOND_SHARE = PERIOD_ERROR + 4;
 
-  /** From the low bits to the high: the number of samples, the last version step, the mismatch score. */
+  /**
+   * From the low bits to the high: the number of samples, the last version step, the mismatch
+   * score.
+   */
   private static final int COUNTS = PERIOD_ERROR + 5;
 
   private static final int COUNT_BITS = 5;
@@ -54,7 +60,10 @@ final class PeriodModel {
     return track.getReal(WHOLE_SECOND_SHARE) > 0.59f && track.getReal(PERIOD_ERROR) > 50;
   }
 
-  /** Returns the next estimate of {@code period}, after {@code stepCount} versions in {@code millis}. */
+  /**
+   * Returns the next estimate of {@code period}, after {@code stepCount} versions in {@code
+   * millis}.
+   */
   float learnInterval(float period, int millis, int stepCount) {
     int sampleCount = getSampleCount();
     int score = track.getVariable(COUNTS) >> 2 * COUNT_BITS;
@@ -72,7 +81,10 @@ final class PeriodModel {
         score *= Quantizers.toGreaterBit(interval, 1.5f * period);
       }
       if (score < PERIOD_RESET_SCORE) {
-        float change = limitReal((float) millis / periodCount - period, 3 * track.getReal(PERIOD_ERROR) + unitMillis);
+        float change =
+            limitReal(
+                (float) millis / periodCount - period,
+                3 * track.getReal(PERIOD_ERROR) + unitMillis);
         newPeriod = period + (isTooShort ? 0 : change * getGain(sampleCount + 1, MAX_SAMPLE_COUNT));
       } else {
         score = 0;
@@ -90,6 +102,9 @@ final class PeriodModel {
     // Jitter of more than a time unit leaves no phase to follow.
     int hasPhase = Quantizers.toGreaterBit(1.25f * unitMillis, track.getReal(PERIOD_ERROR));
     track.setReal(PHASE, hasPhase * limitReal(-0.6f * error, unitMillis / 3));
-    track.updateMean(PERIOD_ERROR, limitReal(Math.abs(error), MAX_ERROR_MILLIS), getGain(sampleCount, MAX_SAMPLE_COUNT));
+    track.updateMean(
+        PERIOD_ERROR,
+        limitReal(Math.abs(error), MAX_ERROR_MILLIS),
+        getGain(sampleCount, MAX_SAMPLE_COUNT));
   }
 }

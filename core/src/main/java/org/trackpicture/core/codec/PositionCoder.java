@@ -71,7 +71,8 @@ final class PositionCoder {
       // A smoothed velocity is a second estimate of the displacement.
       float drift =
           motion == UNKNOWN_VELOCITY
-              ? projectVariable(SLOW_VELOCITY, north, east) * update.interval() - distance * (1 - index)
+              ? projectVariable(SLOW_VELOCITY, north, east) * update.interval()
+                  - distance * (1 - index)
               : velocityCoder.getMeanOffset() * leverage;
       regression.selectContext(update.context() * MOTION_COUNT + motion);
       mean =
@@ -80,14 +81,16 @@ final class PositionCoder {
               projectVariable(SLOW_OFFSET, north, east),
               drift,
               lastResidual,
-              acceleration, index == 0 ? distance / 50 : velocityCoder.getTrendOffset() * leverage);
+              acceleration,
+              index == 0 ? distance / 50 : velocityCoder.getTrendOffset() * leverage);
       scale =
           regression.predictScale(
               (float) update.rounding().getHorizontalDeviation() + 0.4f,
               track.getReal(MEAN_ERROR + index),
               Math.abs(lastResidual),
               Math.abs(acceleration),
-              distance, velocityCoder.getMeanError()*leverage);
+              distance,
+              velocityCoder.getMeanError() * leverage);
     }
 
     void learnError(float error, float step, UpdateStep update) {
@@ -97,11 +100,15 @@ final class PositionCoder {
       int sampleCount = update.sampleCount() - Quantizers.toBit(motion == UNKNOWN_VELOCITY);
       if (sampleCount > 0) {
         // The first limit keeps every variable finite.
-        float maxResidual = limitReal(8 * (track.getReal(MEAN_ERROR + index) + 2), MAX_LEARNED_CHANGE);
-        float residual = limitReal(error - mean, sampleCount == 1 ? MAX_LEARNED_CHANGE : maxResidual);
+        float maxResidual =
+            limitReal(8 * (track.getReal(MEAN_ERROR + index) + 2), MAX_LEARNED_CHANGE);
+        float residual =
+            limitReal(error - mean, sampleCount == 1 ? MAX_LEARNED_CHANGE : maxResidual);
         track.setReal(LAST_RESIDUAL + index, residual);
         track.updateMean(
-            MEAN_ERROR + index, Math.abs(residual), Quantizers.getGain(sampleCount, ERROR_SAMPLE_COUNT));
+            MEAN_ERROR + index,
+            Math.abs(residual),
+            Quantizers.getGain(sampleCount, ERROR_SAMPLE_COUNT));
       }
     }
   }
@@ -134,7 +141,10 @@ final class PositionCoder {
 
   /** Returns the last residual across the track, in units of its usual size. */
   float getCourseEvidence() {
-    return limitReal(track.getReal(LAST_RESIDUAL + across.index) / (track.getReal(MEAN_ERROR + across.index) + 0.3f), 3);
+    return limitReal(
+        track.getReal(LAST_RESIDUAL + across.index)
+            / (track.getReal(MEAN_ERROR + across.index) + 0.3f),
+        3);
   }
 
   /** Codes the position of {@code observation}, after its {@code speed} and {@code course}. */
@@ -150,8 +160,10 @@ final class PositionCoder {
     if (hasVelocity) {
       float north = deadReckoning.getNorthVelocity(speed, course) * interval;
       float east = deadReckoning.getEastVelocity(speed, course) * interval;
-      northAcceleration = north - deadReckoning.getNorthVelocity(previous.speed(), previous.course()) * interval;
-      eastAcceleration = east - deadReckoning.getEastVelocity(previous.speed(), previous.course()) * interval;
+      northAcceleration =
+          north - deadReckoning.getNorthVelocity(previous.speed(), previous.course()) * interval;
+      eastAcceleration =
+          east - deadReckoning.getEastVelocity(previous.speed(), previous.course()) * interval;
       baseNorth = north - northAcceleration / 2;
       baseEast = east - eastAcceleration / 2;
     } else if (motion == UNKNOWN_VELOCITY) {
@@ -164,7 +176,8 @@ final class PositionCoder {
     float headingNorth = baseNorth / distance;
     float headingEast = baseEast / distance;
     along.predictError(headingNorth, headingEast, deadReckoning.unitVelocity * interval, update);
-    across.predictError(-headingEast, headingNorth, distance * deadReckoning.radiansPerCourseUnit, update);
+    across.predictError(
+        -headingEast, headingNorth, distance * deadReckoning.radiansPerCourseUnit, update);
     float secant = deadReckoning.getSecant(previous.latitude());
     int step = update.rounding().getLatitudeStep();
     codeAxes(observation, previous, headingNorth, headingEast, secant, step, update);
@@ -238,7 +251,9 @@ final class PositionCoder {
       float beta = Math.max(lineBeta, isFast ? 0.7f : 0.08f);
       float error = (index % 2 == NORTH ? north : east) - velocity * update.interval();
       float residual = updateOffset(FAST_OFFSET + index, error, alpha, maxNoise);
-      track.setReal(FAST_VELOCITY + index, limitReal(velocity + beta * residual / update.interval(), MAX_VELOCITY));
+      track.setReal(
+          FAST_VELOCITY + index,
+          limitReal(velocity + beta * residual / update.interval(), MAX_VELOCITY));
     }
   }
 

@@ -28,12 +28,16 @@ final class Quantizers {
     return Math.max(octave, 2 * octave - 2 + (int) (Math.abs(value) >>> (octave - 2) & 1));
   }
 
-  /** Limits {@code value} without a branch. A far larger value than {@code magnitude} can give 0. */
+  /**
+   * Limits {@code value} without a branch. A far larger value than {@code magnitude} can give 0.
+   */
   static float limitReal(float value, float magnitude) {
     return 0.5f * (Math.abs(value + magnitude) - Math.abs(value - magnitude));
   }
 
-  /** Returns the half octaves of 1 plus the magnitude of {@code value}: 1 at 0.5, 2 at 1, 3 at 2. */
+  /**
+   * Returns the half octaves of 1 plus the magnitude of {@code value}: 1 at 0.5, 2 at 1, 3 at 2.
+   */
   static int toRealClass(float value) {
     return (Float.floatToRawIntBits(1 + Math.abs(value)) >> 22) - (127 << 1);
   }

@@ -71,7 +71,8 @@ final class Regression {
   void selectContext(int context) {
     row = table.getRow(context);
     int sampleCount = row[SAMPLE_COUNT]++;
-    isLearning = (sampleCount & (Integer.highestOneBit(sampleCount / SAMPLES_PER_DOUBLING | 1) - 1)) == 0;
+    isLearning =
+        (sampleCount & (Integer.highestOneBit(sampleCount / SAMPLES_PER_DOUBLING | 1) - 1)) == 0;
     if (isLearning) {
       startLearning(context, sampleCount);
     }
@@ -94,7 +95,8 @@ final class Regression {
     }
   }
 
-  private float sumFeatures(int offset, float f0, float f1, float f2, float f3, float f4, float f5) {
+  private float sumFeatures(
+      int offset, float f0, float f1, float f2, float f3, float f4, float f5) {
     if (isLearning) {
       System.arraycopy(new float[] {f0, f1, f2, f3, f4, f5}, 0, features, offset, FEATURE_COUNT);
     }
@@ -135,7 +137,8 @@ final class Regression {
       // A weight of the scale changes by a factor, so it stays positive.
       features[SCALE_WEIGHTS + index] *= (float) (getReal(offset + FEATURE_COUNT) / scale);
     }
-    computeGains(SCALE_PRIOR, 0.7 * scale * scale * precision, low * lowDensity - high * highDensity);
+    computeGains(
+        SCALE_PRIOR, 0.7 * scale * scale * precision, low * lowDensity - high * highDensity);
     for (int index = 0; index < FEATURE_COUNT; index++) {
       int offset = SCALE_WEIGHTS + index;
       double factor = 1 + Quantizers.limitReal((float) gains[index], 0.5f);
@@ -143,7 +146,9 @@ final class Regression {
     }
   }
 
-  /** One step of a Kalman filter, for a sample with Fisher's {@code information} and {@code score}. */
+  /**
+   * One step of a Kalman filter, for a sample with Fisher's {@code information} and {@code score}.
+   */
   private void computeGains(Prior prior, double information, double score) {
     int offset = prior.offset();
     int matrix = COVARIANCES + (offset - MEAN_WEIGHTS) * FEATURE_COUNT;

@@ -47,8 +47,11 @@ final class ScalarCoder {
   private static final float ROUNDING_NOISE = 0.4f;
   private static final int TREND_CLASS_COUNT = 3;
   private static final int MOTION_CLASS_COUNT = 4 * TREND_CLASS_COUNT;
-  private static final int SHAPE_COUNT = MAX_REST_CLASS + Domain.values().length * TREND_CLASS_COUNT;
-  private static final double[] INITIAL_WEIGHTS = {0.9, 0.2, 0.3, 0.05, 0.1, 0, 0.2, 0.5, 0.1, 0.1, 0.1, 0.1};
+  private static final int SHAPE_COUNT =
+      MAX_REST_CLASS + Domain.values().length * TREND_CLASS_COUNT;
+  private static final double[] INITIAL_WEIGHTS = {
+    0.9, 0.2, 0.3, 0.05, 0.1, 0, 0.2, 0.5, 0.1, 0.1, 0.1, 0.1
+  };
 
   /** What other fields say about the direction of the next change, of magnitude 1 or so. */
   float evidence;
@@ -69,7 +72,8 @@ final class ScalarCoder {
     this.variables = variables;
     track = stream.variables;
     rateDamping = RATE_DAMPING_MILLIS / stream.precision.millisPerTimeUnit;
-    regression = new Regression(stream, UpdateStep.CONTEXT_COUNT * MOTION_CLASS_COUNT, INITIAL_WEIGHTS);
+    regression =
+        new Regression(stream, UpdateStep.CONTEXT_COUNT * MOTION_CLASS_COUNT, INITIAL_WEIGHTS);
     coder = new DistributionCoder(stream, 2 * SHAPE_COUNT);
   }
 
@@ -80,7 +84,8 @@ final class ScalarCoder {
    * @param deviation the stated standard deviation, or 0
    * @param restClass 0 for a moving object, and higher the more probably it is at rest
    */
-  long codeChange(long change, long anchor, int step, float deviation, int restClass, UpdateStep update) {
+  long codeChange(
+      long change, long anchor, int step, float deviation, int restClass, UpdateStep update) {
     float meanError = getMeanError();
     float lastChange = track.getReal(variables + LAST_CHANGE);
     float trend = track.getReal(variables + RATE) * update.trendInterval();
@@ -88,10 +93,16 @@ final class ScalarCoder {
     float lastNoise = limitReal(lastChange, 1.5f * noise);
     float lastTrend = (lastChange - lastNoise) * update.intervalRatio();
     float slope = Math.abs(trend);
-    int trendClass = toGreaterBit(slope, WEAK_TREND * noise) + toGreaterBit(slope, CLEAR_TREND * noise);
-    int motionClass = 4 * trendClass + 2 * toGreaterBit(lastChange * trend, MAX_NOISE * noise * slope) + Math.min(1, restClass);
+    int trendClass =
+        toGreaterBit(slope, WEAK_TREND * noise) + toGreaterBit(slope, CLEAR_TREND * noise);
+    int motionClass =
+        4 * trendClass
+            + 2 * toGreaterBit(lastChange * trend, MAX_NOISE * noise * slope)
+            + Math.min(1, restClass);
     regression.selectContext(update.context() * MOTION_CLASS_COUNT + motionClass);
-    float mean = regression.predictMean(trend, getTrendOffset(), getMeanOffset(), lastNoise, lastTrend, evidence);
+    float mean =
+        regression.predictMean(
+            trend, getTrendOffset(), getMeanOffset(), lastNoise, lastTrend, evidence);
     float scale =
         regression.predictScale(
             deviation + 0.7f,
@@ -100,13 +111,20 @@ final class ScalarCoder {
             slope,
             otherError * (meanError + ROUNDING_NOISE),
             Math.abs(getTrendOffset()));
-    int shape = restClass > 0 ? restClass - 1 : MAX_REST_CLASS + TREND_CLASS_COUNT * update.domain() + trendClass;
-    long result = coder.codeAnchoredChange(change, anchor, step, mean, scale, 2 * shape + update.lengthClass());
+    int shape =
+        restClass > 0
+            ? restClass - 1
+            : MAX_REST_CLASS + TREND_CLASS_COUNT * update.domain() + trendClass;
+    long result =
+        coder.codeAnchoredChange(
+            change, anchor, step, mean, scale, 2 * shape + update.lengthClass());
     float limitedChange = Quantizers.limitMagnitude(result, MAX_LEARNED_CHANGE);
     regression.learnError(limitedChange - mean, scale, step);
-    float error = Math.min((int) (64 * Math.abs(limitedChange - mean)), 64 * MAX_LEARNED_CHANGE) / 64f;
+    float error =
+        Math.min((int) (64 * Math.abs(limitedChange - mean)), 64 * MAX_LEARNED_CHANGE) / 64f;
     relativeError = limitReal(error / (scale + 0.3f), 4);
-    track.updateMean(variables + MEAN_ERROR, error, getGain(update.sampleCount(), ERROR_SAMPLE_COUNT));
+    track.updateMean(
+        variables + MEAN_ERROR, error, getGain(update.sampleCount(), ERROR_SAMPLE_COUNT));
     updateFilters(limitedChange, trend, noise, update);
     return result;
   }
@@ -128,15 +146,20 @@ final class ScalarCoder {
     int sampleCount = update.sampleCount();
     float residual = change - trend - getTrendOffset();
     float residualNoise = limitReal(residual, MAX_NOISE * noise);
-    // What the noise cannot explain is the start or the end of a manoeuvre, which the rate follows faster.
+    // What the noise cannot explain is the start or the end of a manoeuvre, which the rate follows
+    // faster.
     float correction =
         residual * getGain(sampleCount, RATE_SAMPLE_COUNT)
             + (residual - residualNoise) * (sampleCount > 2 ? MANOEUVRE_BETA : 0);
-    track.setReal(variables + RATE, trend / update.interval() + correction / (update.interval() + rateDamping));
+    track.setReal(
+        variables + RATE,
+        trend / update.interval() + correction / (update.interval() + rateDamping));
     track.setReal(variables + TREND_OFFSET, limitReal((ALPHA - 1) * residual, MAX_NOISE * noise));
     track.setReal(variables + LAST_CHANGE, change);
     float meanOffset = getMeanOffset() - change;
     int isNoise = toGreaterBit(MIN_JUMP * noise + 1, Math.abs(meanOffset));
-    track.setReal(variables + MEAN_OFFSET, isNoise * meanOffset * (1 - getGain(sampleCount + 1, MEAN_SAMPLE_COUNT)));
+    track.setReal(
+        variables + MEAN_OFFSET,
+        isNoise * meanOffset * (1 - getGain(sampleCount + 1, MEAN_SAMPLE_COUNT)));
   }
 }

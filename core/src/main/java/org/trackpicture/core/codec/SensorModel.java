@@ -13,7 +13,9 @@ final class SensorModel {
   static final int VARIABLE_COUNT = 2;
   static final int NO_PHASE = -1;
 
-  /** The track's own part, as when its reports take one hop more or less than those of its class. */
+  /**
+   * The track's own part, as when its reports take one hop more or less than those of its class.
+   */
   private static final int LAG_OFFSET = TrackVariables.LAG_VARIABLES;
 
   /** See {@link #hashOrigin}. It is 0 until its first use. */
@@ -88,19 +90,26 @@ final class SensorModel {
     float offset = track.getReal(LAG_OFFSET);
     // A track with an offset of its own would mislead its class.
     if (Math.abs(offset) < MAX_CLASS_OFFSET) {
-      lagModel.addError(lagClass, (int) limitReal(error + getPhaseLag(phase), halfWidth + MAX_EXCESS));
+      lagModel.addError(
+          lagClass, (int) limitReal(error + getPhaseLag(phase), halfWidth + MAX_EXCESS));
     }
     // A lost datagram delays some reports, but nothing makes one early, so early ones count more.
-    float excess = limitReal(error - limitReal(error, halfWidth) + EXCESS_BIAS, MAX_EXCESS - EXCESS_BIAS) - EXCESS_BIAS;
+    float excess =
+        limitReal(error - limitReal(error, halfWidth) + EXCESS_BIAS, MAX_EXCESS - EXCESS_BIAS)
+            - EXCESS_BIAS;
     track.setReal(LAG_OFFSET, offset + excess * OFFSET_GAIN);
     int sampleCount = rows[row + SAMPLE_COUNT];
     rows[row + SAMPLE_COUNT] = Math.min(MAX_SAMPLE_COUNT, sampleCount + 1);
     int scaledExcess = (int) (excess * (1 << FRACTION_BITS));
     if (phase != NO_PHASE) {
       int index = row + FIRST_LAG + phase;
-      rows[index] = Quantizers.limitMagnitude(rows[index] + scaledExcess / (1 + sampleCount / ERROR_SAMPLE_COUNT), MAX_LAG);
+      rows[index] =
+          Quantizers.limitMagnitude(
+              rows[index] + scaledExcess / (1 + sampleCount / ERROR_SAMPLE_COUNT), MAX_LAG);
     }
-    rows[row + MEAN_ERROR] += (Math.abs(scaledExcess) - rows[row + MEAN_ERROR]) / Math.min(ERROR_SAMPLE_COUNT, sampleCount + 1);
+    rows[row + MEAN_ERROR] +=
+        (Math.abs(scaledExcess) - rows[row + MEAN_ERROR])
+            / Math.min(ERROR_SAMPLE_COUNT, sampleCount + 1);
   }
 
   /** Returns an odd hash of what the state in {@code slot} says about its sensor. */

@@ -51,7 +51,9 @@ final class StateCoder {
     Attributes attributes =
         attributeCoder.codeAttributes(state.attributes(), Attributes.NONE, idClass);
     int domain = attributes.domain().ordinal();
-    long pair = ownershipCoder.codePair(OwnershipCoder.getPair(state), dictionary.computeShard(id), idClass);
+    long pair =
+        ownershipCoder.codePair(
+            OwnershipCoder.getPair(state), dictionary.computeShard(id), idClass);
     long version = firstVersionCoder.codeVersion(state.version(), pair + idClass, domain);
     boolean dropped = selectField(Field.DROPPED, 0).codeFlag(state.dropped());
     stream.attributeBits(CodeLengths.Part.NEW_ATTRIBUTES);
@@ -83,7 +85,8 @@ final class StateCoder {
       return result;
     }
     long version = codeVersion(slot, state.version(), dictionary.getVersion(slot), remainingCount);
-    Observation observation = updateCoder.codeObservation(slot, state.observation(), previous, fieldMask, steps);
+    Observation observation =
+        updateCoder.codeObservation(slot, state.observation(), previous, fieldMask, steps);
     dictionary.setObservation(slot, version, observation);
     return stream.coder.isEncoding() ? state : dictionary.createState(slot, version, observation);
   }

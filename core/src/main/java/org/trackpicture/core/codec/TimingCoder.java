@@ -43,7 +43,9 @@ final class TimingCoder {
   private static final int WIDTH_CLASS_COUNT = 6;
   private static final int MAX_SLOPE_CLASS = 2;
   private static final int FIRST_PERIODIC_STEP_SHAPE = 8;
-  private static final double[] INITIAL_WEIGHTS = {1, 1, 0.02, 0, 0, 0, 0.3, 0.2, 0.15, 0.05, 0.1, 0.05};
+  private static final double[] INITIAL_WEIGHTS = {
+    1, 1, 0.02, 0, 0, 0, 0.3, 0.2, 0.15, 0.05, 0.1, 0.05
+  };
 
   final PeriodModel periodModel;
 
@@ -85,7 +87,10 @@ final class TimingCoder {
   int codeStateCount(int slot, int count) {
     selectWindow(slot);
     float expectedCount = (windowEnd - windowStart) / (track.getReal(MEAN_INTERVAL) + 1);
-    return 1 + countModel.selectContext(period == 0 ? -1 : toRealClass(4 * expectedCount)).codeCount(count - 1);
+    return 1
+        + countModel
+            .selectContext(period == 0 ? -1 : toRealClass(4 * expectedCount))
+            .codeCount(count - 1);
   }
 
   /** Codes the difference between two versions of {@code slot}, and selects that. */
@@ -101,7 +106,8 @@ final class TimingCoder {
     } else {
       skippedCount = codeSkippedCount(step - 1);
     }
-    uncompactedCount[0] = skippedCount == 0 ? Math.min(MIN_UNCOMPACTED_COUNT, uncompactedCount[0] + 1) : 0;
+    uncompactedCount[0] =
+        skippedCount == 0 ? Math.min(MIN_UNCOMPACTED_COUNT, uncompactedCount[0] + 1) : 0;
     stepCount = Math.max(1, Quantizers.limitMagnitude(1 + skippedCount, MAX_STEP_COUNT));
     return 1 + skippedCount;
   }
@@ -110,11 +116,20 @@ final class TimingCoder {
   private long codeSkippedCount(long count) {
     float reception = period / (track.getReal(MEAN_INTERVAL) + 1);
     int missClass = toGreaterBit(0.85f, reception) + toGreaterBit(0.6f, reception);
-    int shape = FIRST_PERIODIC_STEP_SHAPE + 4 * missClass + 2 * toGreaterBit(track.getReal(PERIOD_ERROR), 0.08f * period) + Math.min(1, periodModel.getSkippedCount());
+    int shape =
+        FIRST_PERIODIC_STEP_SHAPE
+            + 4 * missClass
+            + 2 * toGreaterBit(track.getReal(PERIOD_ERROR), 0.08f * period)
+            + Math.min(1, periodModel.getSkippedCount());
     float expected = windowEnd / period - (int) (windowStart / period - 0.1f) - 1.5f;
     if (expected < 0) {
       // The scale is only a context.
-      return stepCoder.codeChange(count, 1, 0, 0.07f * (1 + toGreaterBit(expected, -0.35f) + toGreaterBit(expected, -0.15f)), shape);
+      return stepCoder.codeChange(
+          count,
+          1,
+          0,
+          0.07f * (1 + toGreaterBit(expected, -0.35f) + toGreaterBit(expected, -0.15f)),
+          shape);
     }
     expected *= missClass == 0 ? 1 : reception;
     return stepCoder.codeChange(count, 1, expected, 0.25f * (1 + (int) (expected / 4)), shape);
@@ -136,10 +151,16 @@ final class TimingCoder {
       int multiple = Math.max(stepCount, (int) (centre / period + 0.5f));
       periodic = multiple * period + track.getReal(PHASE);
       error *= (float) Math.sqrt(multiple / (1 + 0.5f * periodModel.getSkippedCount()));
-      kind = periodModel.getSampleCount() < 3 ? NEW_PERIOD : KNOWN_PERIOD + toBit(multiple > stepCount) + 2 * toBit(stepCount > 1);
+      kind =
+          periodModel.getSampleCount() < 3
+              ? NEW_PERIOD
+              : KNOWN_PERIOD + toBit(multiple > stepCount) + 2 * toBit(stepCount > 1);
     }
     long result =
-        stepCount == 1 && stream.dense && halfWidth < 2 * error && 12 * sensorModel.getMeanError() < halfWidth
+        stepCount == 1
+                && stream.dense
+                && halfWidth < 2 * error
+                && 12 * sensorModel.getMeanError() < halfWidth
             ? codeWithinWindow(interval, centre, halfWidth, (centre - periodic) / (error * error))
             : codeNearPeriod(interval, periodic, error, centre - periodic, halfWidth, kind);
     if (result > 0 && result < MAX_INTERVAL_MILLIS * unitsPerMillisecond) {
@@ -148,14 +169,33 @@ final class TimingCoder {
     return result;
   }
 
-  /** The period is so irregular that it only tilts the distribution within the window by {@code slope}. */
+  /**
+   * The period is so irregular that it only tilts the distribution within the window by {@code
+   * slope}.
+   */
   private long codeWithinWindow(long interval, float centre, float halfWidth, float slope) {
-    int shape = 2 * KIND_COUNT + MAX_SLOPE_CLASS + Quantizers.limitMagnitude((int) (slope * halfWidth), MAX_SLOPE_CLASS);
-    return timeCoder.codeChange(interval, 1, centre * unitsPerMillisecond, halfWidth * unitsPerMillisecond / 2 + 0.1f, shape);
+    int shape =
+        2 * KIND_COUNT
+            + MAX_SLOPE_CLASS
+            + Quantizers.limitMagnitude((int) (slope * halfWidth), MAX_SLOPE_CLASS);
+    return timeCoder.codeChange(
+        interval,
+        1,
+        centre * unitsPerMillisecond,
+        halfWidth * unitsPerMillisecond / 2 + 0.1f,
+        shape);
   }
 
-  /** The centre of the window is {@code offsetMillis} after the prediction {@code periodicMillis}. */
-  private long codeNearPeriod(long interval, float periodicMillis, float errorMillis, float offsetMillis, float halfWidthMillis, int kind) {
+  /**
+   * The centre of the window is {@code offsetMillis} after the prediction {@code periodicMillis}.
+   */
+  private long codeNearPeriod(
+      long interval,
+      float periodicMillis,
+      float errorMillis,
+      float offsetMillis,
+      float halfWidthMillis,
+      int kind) {
     // The variables here are in time units, and relative to the prediction.
     float error = errorMillis * unitsPerMillisecond;
     float offset = offsetMillis * unitsPerMillisecond;
@@ -165,12 +205,21 @@ final class TimingCoder {
     float low = limitReal(offset - halfWidth, reach);
     float high = limitReal(offset + halfWidth, reach);
     float outside = offset - limitReal(offset, halfWidth + reach);
-    int widthClass = Math.min(WIDTH_CLASS_COUNT - 1, toRealClass(2 * halfWidth / (reach + 0.01f)) >> 1);
+    int widthClass =
+        Math.min(WIDTH_CLASS_COUNT - 1, toRealClass(2 * halfWidth / (reach + 0.01f)) >> 1);
     int errorClass = Math.min(3, toRealClass(errorMillis * 0.01f) >> 1);
     int isOutside = toGreaterBit(Math.abs(outside), 0.01f);
-    regression.selectContext(((kind * WIDTH_CLASS_COUNT + widthClass) * 4 + errorClass) * 4 + 2 * isOutside + toBit(stream.dense));
-    float mean = periodicMillis * unitsPerMillisecond + regression.predictMean((low + high) / 2, outside, (high - low) / 2, offset - outside, 0.3f, 0);
-    float scale = regression.predictScale(1, error, Math.abs(high - low), Math.abs(offset), Math.abs(outside), halfWidth);
+    regression.selectContext(
+        ((kind * WIDTH_CLASS_COUNT + widthClass) * 4 + errorClass) * 4
+            + 2 * isOutside
+            + toBit(stream.dense));
+    float mean =
+        periodicMillis * unitsPerMillisecond
+            + regression.predictMean(
+                (low + high) / 2, outside, (high - low) / 2, offset - outside, 0.3f, 0);
+    float scale =
+        regression.predictScale(
+            1, error, Math.abs(high - low), Math.abs(offset), Math.abs(outside), halfWidth);
     long result = timeCoder.codeChange(interval, 1, mean, scale, 2 * kind + isOutside);
     regression.learnError(result - mean, scale, 1);
     return result;
@@ -178,12 +227,21 @@ final class TimingCoder {
 
   private void learnInterval(int slot, int millis, float centre, float halfWidth) {
     // A track that the sender holds back has one report that is older than its window.
-    if (stream.dense && remainingCount == 1 && halfWidth < MAX_HALF_WIDTH_MILLIS && (stepCount > 1 || periodModel.getSkippedCount() == 0)) {
-      int phase = expectedPhase == SensorModel.NO_PHASE ? expectedPhase : SensorModel.getPhase(lastMillis + millis);
+    if (stream.dense
+        && remainingCount == 1
+        && halfWidth < MAX_HALF_WIDTH_MILLIS
+        && (stepCount > 1 || periodModel.getSkippedCount() == 0)) {
+      int phase =
+          expectedPhase == SensorModel.NO_PHASE
+              ? expectedPhase
+              : SensorModel.getPhase(lastMillis + millis);
       float lagChange = sensorModel.getPhaseLag(phase) - sensorModel.getPhaseLag(expectedPhase);
       sensorModel.learnError(centre - millis - lagChange, halfWidth, phase);
     }
-    track.setSchedule(slot, PERIOD, Float.floatToRawIntBits(periodModel.learnInterval(period, millis, stepCount)));
+    track.setSchedule(
+        slot,
+        PERIOD,
+        Float.floatToRawIntBits(periodModel.learnInterval(period, millis, stepCount)));
   }
 
   /** Predicts the next report of {@code slot}. {@code isLast} ends its window at this frame. */
@@ -197,12 +255,19 @@ final class TimingCoder {
     float inverseSpread = 1 / spread;
     int regularity = Math.min(7, toRealClass(period * inverseSpread / 4) >> 1);
     int receptionClass = Math.min(7, (int) (8 * (period + 1) / (track.getReal(MEAN_INTERVAL) + 1)));
-    int historyClass = 4 * Math.min(3, Quantizers.toOctave(sampleCount / 2)) + Math.min(3, periodModel.getSkippedCount());
-    int classes = regularity << ChangeSetCoder.TRACK_CLASS_BITS | historyClass << 3 | receptionClass;
+    int historyClass =
+        4 * Math.min(3, Quantizers.toOctave(sampleCount / 2))
+            + Math.min(3, periodModel.getSkippedCount());
+    int classes =
+        regularity << ChangeSetCoder.TRACK_CLASS_BITS | historyClass << 3 | receptionClass;
     track.setSchedule(slot, DUE_TIME, dueTime);
-    track.setSchedule(slot, SPREAD_AND_CLASS, (Float.floatToRawIntBits(inverseSpread) & -1 << 16) | classes);
+    track.setSchedule(
+        slot, SPREAD_AND_CLASS, (Float.floatToRawIntBits(inverseSpread) & -1 << 16) | classes);
     if (isLast) {
-      track.setWakeTime(slot, sampleCount < 2 ? stream.frameMillis : dueTime - (int) (3 * spread) - 50, stream.group);
+      track.setWakeTime(
+          slot,
+          sampleCount < 2 ? stream.frameMillis : dueTime - (int) (3 * spread) - 50,
+          stream.group);
       track.setSchedule(slot, EXAMINED_TIME, stream.frameMillis);
     }
   }
@@ -214,7 +279,9 @@ final class TimingCoder {
     lastMillis = stream.dictionary.getTime(slot) * unitMillis;
     sensorModel.selectSensor(slot, period);
     expectedPhase =
-        period > 0 && periodModel.getSkippedCount() == 0 && track.getReal(PERIOD_ERROR) < MAX_PHASE_ERROR_MILLIS
+        period > 0
+                && periodModel.getSkippedCount() == 0
+                && track.getReal(PERIOD_ERROR) < MAX_PHASE_ERROR_MILLIS
             ? SensorModel.getPhase(lastMillis + (int) (period + track.getReal(PHASE)))
             : SensorModel.NO_PHASE;
     return (int) lastMillis + sensorModel.getLag(expectedPhase);
@@ -226,6 +293,9 @@ final class TimingCoder {
     // A seeded track was never examined, and one that skips many versions may be held back.
     boolean hasStart = track.wakeTimes[slot] != 0 && periodModel.getSkippedCount() < 2;
     windowEnd = end;
-    windowStart = hasStart ? Math.max(0, Math.min(end, track.getSchedule(slot, EXAMINED_TIME) - originTime)) : 0;
+    windowStart =
+        hasStart
+            ? Math.max(0, Math.min(end, track.getSchedule(slot, EXAMINED_TIME) - originTime))
+            : 0;
   }
 }

@@ -36,8 +36,11 @@ public final class TrackEncoder {
    * @param shardMap predicts the owners of tracks of several shards. The decoder needs the same.
    * @param codeLengths gets the size of each part of the frames
    */
-  public TrackEncoder(Precision precision, @Nullable ShardMap shardMap, @Nullable CodeLengths codeLengths) {
-    this(new TrackStream(precision, new TrackDictionary(shardMap), codeLengths), StreamState.Model.FAST);
+  public TrackEncoder(
+      Precision precision, @Nullable ShardMap shardMap, @Nullable CodeLengths codeLengths) {
+    this(
+        new TrackStream(precision, new TrackDictionary(shardMap), codeLengths),
+        StreamState.Model.FAST);
   }
 
   TrackEncoder(TrackStream stream, StreamState.Model model) {
@@ -85,7 +88,8 @@ public final class TrackEncoder {
   }
 
   byte[] encodePlan(FramePlan plan) {
-    int sampleCount = model == StreamState.Model.FULL ? FULL_TIME_SAMPLE_COUNT : FAST_TIME_SAMPLE_COUNT;
+    int sampleCount =
+        model == StreamState.Model.FULL ? FULL_TIME_SAMPLE_COUNT : FAST_TIME_SAMPLE_COUNT;
     return encodePlan(plan, plan.estimateFrameTime(stream.getFrameTime(), sampleCount), 0);
   }
 

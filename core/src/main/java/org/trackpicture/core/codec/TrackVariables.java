@@ -32,13 +32,18 @@ final class TrackVariables implements LearnedState {
   /** The bits of a float, which is 0 if the period is unknown. */
   static final int PERIOD = 2;
 
-  /** The high half is that of a float: the inverse deviation of the due time. The low one has classes. */
+  /**
+   * The high half is that of a float: the inverse deviation of the due time. The low one has
+   * classes.
+   */
   static final int SPREAD_AND_CLASS = 3;
 
   private static final int SCHEDULE_SIZE = 4;
   private static final int BYTES_PER_SLOT = 2 * VARIABLE_COUNT + 4 * SCHEDULE_SIZE + 4;
 
-  /** Keeps a decaying variable from becoming subnormal, for which a processor is 30 times slower. */
+  /**
+   * Keeps a decaying variable from becoming subnormal, for which a processor is 30 times slower.
+   */
   private static final float MIN_REAL = 0x1p-24f;
 
   /**

@@ -36,15 +36,23 @@ record UpdateStep(
   private static final int MIN_TREND_MILLIS = 10_000;
 
   static UpdateStep create(
-      long unlimitedInterval, float lastMillis, int sampleCount, int domain, RoundingSteps rounding, Precision precision) {
+      long unlimitedInterval,
+      float lastMillis,
+      int sampleCount,
+      int domain,
+      RoundingSteps rounding,
+      Precision precision) {
     int interval = limitInterval(unlimitedInterval);
     float unitMillis = precision.millisPerTimeUnit;
-    int trendInterval = Math.min(interval, (int) ((2 * lastMillis + MIN_TREND_MILLIS) / unitMillis));
+    int trendInterval =
+        Math.min(interval, (int) ((2 * lastMillis + MIN_TREND_MILLIS) / unitMillis));
     int historyClass = sampleCount <= 1 ? 2 : Quantizers.toBit(2 * trendInterval < interval);
     int intervalClass = classifyInterval(interval, precision);
     return new UpdateStep(
         domain,
-        ((classifySensor(domain, rounding) * 3 + historyClass) * INTERVAL_CLASS_COUNT + intervalClass) / 2,
+        ((classifySensor(domain, rounding) * 3 + historyClass) * INTERVAL_CLASS_COUNT
+                + intervalClass)
+            / 2,
         (MIN_LONG_INTERVAL_CLASS - 1 - intervalClass) >>> 31,
         interval,
         trendInterval,
@@ -58,7 +66,9 @@ record UpdateStep(
   }
 
   static int classifyInterval(int interval, Precision precision) {
-    return Math.min(INTERVAL_CLASS_COUNT - 1, Quantizers.toOctave(interval * precision.millisPerTimeUnit / 200));
+    return Math.min(
+        INTERVAL_CLASS_COUNT - 1,
+        Quantizers.toOctave(interval * precision.millisPerTimeUnit / 200));
   }
 
   static int classifySensor(int domain, RoundingSteps rounding) {

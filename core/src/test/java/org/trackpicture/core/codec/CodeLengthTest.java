@@ -122,12 +122,23 @@ class CodeLengthTest {
       for (int index = 0; index < TRACK_COUNT; index++) {
         String id = "icao:" + index;
         int ownerId = version == 2 ? shardMap.getShard(id) : 0;
-        states.add(new TrackState(id, version, 1 + ownerId, ownerId, FIRST_OBSERVATION.withTime(version), Attributes.NONE, false));
+        states.add(
+            new TrackState(
+                id,
+                version,
+                1 + ownerId,
+                ownerId,
+                FIRST_OBSERVATION.withTime(version),
+                Attributes.NONE,
+                false));
       }
-      assertThat(shardDecoder.decodeFrame(shardEncoder.encodeFrame(states))).hasSameElementsAs(states);
+      assertThat(shardDecoder.decodeFrame(shardEncoder.encodeFrame(states)))
+          .hasSameElementsAs(states);
     }
     assertThat(getBitsPerTrack(Part.EXCEPTIONS)).isLessThan(0.7);
-    assertThat(shardDecoder.findSlots(shard -> shard == 1)).isNotEmpty().isEqualTo(shardEncoder.findSlots(shard -> shard == 1));
+    assertThat(shardDecoder.findSlots(shard -> shard == 1))
+        .isNotEmpty()
+        .isEqualTo(shardEncoder.findSlots(shard -> shard == 1));
   }
 
   /** Sends every {@code versionStep}-th version of stationary objects. */

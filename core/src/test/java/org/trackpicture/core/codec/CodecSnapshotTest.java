@@ -16,7 +16,8 @@ import org.trackpicture.core.track.TrackState;
  */
 class CodecSnapshotTest {
   private static TrackDecoder restoreDecoder(CodecSnapshot snapshot) {
-    CodecSnapshot.Reader reader = new CodecSnapshot.Reader(Precision.STANDARD, null, state -> state);
+    CodecSnapshot.Reader reader =
+        new CodecSnapshot.Reader(Precision.STANDARD, null, state -> state);
     TrackDecoder decoder = null;
     while (!snapshot.isComplete()) {
       decoder = reader.addPart(snapshot.takePart(), (slot, state) -> {});

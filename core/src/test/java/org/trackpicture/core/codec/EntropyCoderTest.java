@@ -50,9 +50,7 @@ class EntropyCoderTest {
     assertRoundTrip(
         values,
         coder -> {
-          ResidualModel model =
-              new ResidualModel(
-                  createStream(coder), 1);
+          ResidualModel model = new ResidualModel(createStream(coder), 1);
           return value -> model.codeSigned(0, value);
         });
     assertRoundTrip(
@@ -96,7 +94,10 @@ class EntropyCoderTest {
   void changesRoundTripWithAnyPrediction(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     int step = 1 + random.nextInt(3);
-    long[] changes = LongStream.generate(() -> step * (random.nextLong() >> random.nextInt(8, 64))).limit(2000).toArray();
+    long[] changes =
+        LongStream.generate(() -> step * (random.nextLong() >> random.nextInt(8, 64)))
+            .limit(2000)
+            .toArray();
     float[] oddValues = {0, 1e-30f, 1e30f, Float.POSITIVE_INFINITY};
     assertRoundTrip(
         changes,
@@ -104,7 +105,10 @@ class EntropyCoderTest {
           DistributionCoder model = new DistributionCoder(createStream(coder), 1);
           SplittableRandom predictions = new SplittableRandom(~seed);
           DoubleSupplier magnitudes =
-              () -> predictions.nextInt(20) == 0 ? oddValues[predictions.nextInt(oddValues.length)] : Math.exp(3 * predictions.nextGaussian());
+              () ->
+                  predictions.nextInt(20) == 0
+                      ? oddValues[predictions.nextInt(oddValues.length)]
+                      : Math.exp(3 * predictions.nextGaussian());
           return change ->
               model.codeAnchoredChange(
                   change,
@@ -130,7 +134,8 @@ class EntropyCoderTest {
   }
 
   private static StreamState createStream(RangeCoder coder) {
-    return new StreamState(StreamState.Model.FAST, Precision.STANDARD, coder, new TrackDictionary(null), null);
+    return new StreamState(
+        StreamState.Model.FAST, Precision.STANDARD, coder, new TrackDictionary(null), null);
   }
 
   /** Symbol 1 is the middle half of the interval, so a run of it keeps the centre undecided. */

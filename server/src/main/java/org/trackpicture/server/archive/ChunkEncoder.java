@@ -17,7 +17,9 @@ final class ChunkEncoder {
   /** A chunk with more states rounds their times up, to 4 bits each. */
   static final int MAX_EXACT_STATE_COUNT = 4_000;
 
-  /** Each bucket takes about 30 KB of heap. journal/track-history.md has the trade-off with reads. */
+  /**
+   * Each bucket takes about 30 KB of heap. journal/track-history.md has the trade-off with reads.
+   */
   private static final int MAX_BUCKET_COUNT = 256;
 
   private static final int MIN_BUCKET_COUNT = 16;
@@ -46,7 +48,8 @@ final class ChunkEncoder {
             ? 1
             : Math.toIntExact(durationMillis / ROUNDED_TIME_COUNT + 1);
     IntArrayList[] buckets = new IntArrayList[encoders.length];
-    Arrays.setAll(buckets, bucket -> new IntArrayList(states.getCount() / buckets.length * 3 / 2, -1));
+    Arrays.setAll(
+        buckets, bucket -> new IntArrayList(states.getCount() / buckets.length * 3 / 2, -1));
     for (int index = 0; index < states.getCount(); index++) {
       buckets[ChunkHeader.getBucket(states.idHashes.getInt(index), buckets.length)].addInt(index);
     }
@@ -95,12 +98,16 @@ final class ChunkEncoder {
     // The last long takes the part of a time that does not fit the one before.
     long[] timeBits = new long[order.size() * bitCount / Long.SIZE + 2];
     for (int rank = 0; rank < order.size(); rank++) {
-      long stepCount = (period.untilMillis() - states.shownAtMillis.getLong(order.getInt(rank))) / stepMillis;
+      long stepCount =
+          (period.untilMillis() - states.shownAtMillis.getLong(order.getInt(rank))) / stepMillis;
       int offset = rank * bitCount;
       timeBits[offset / Long.SIZE] |= stepCount << offset;
       timeBits[offset / Long.SIZE + 1] |= stepCount >>> 1 >>> ~offset;
     }
     return ChunkHeader.appendChecksum(
-        new ByteWriter().writeBytes(BitSet.valueOf(timeBits).toByteArray()).writeRemainingBytes(frame).toByteArray());
+        new ByteWriter()
+            .writeBytes(BitSet.valueOf(timeBits).toByteArray())
+            .writeRemainingBytes(frame)
+            .toByteArray());
   }
 }

@@ -8,7 +8,8 @@ import org.trackpicture.core.wire.MalformedDataException;
 /**
  * Describes one append to a segment file. A chunk is this header, an index of bucket numbers and
  * frame lengths, the frames, and the header again, so that the end of a file gives its last time. A
- * frame holds one bucket's times, in the order of their decoding, and its codec frame. Each part ends with its checksum.
+ * frame holds one bucket's times, in the order of their decoding, and its codec frame. Each part
+ * ends with its checksum.
  *
  * @param bucketCount the same in all chunks of a segment; a read of one track decodes one bucket
  * @param stepMillis the resolution of the states' times, which count back from the period's end

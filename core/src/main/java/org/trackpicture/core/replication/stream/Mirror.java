@@ -49,7 +49,8 @@ final class Mirror {
     shardCount = settings.getShardCount();
     format = new FrameFormat(shardCount);
     slotShards = new SlotShards(settings.shardMap());
-    snapshotReader = new CodecSnapshot.Reader(precision, settings.shardMap(), replica::deduplicateState);
+    snapshotReader =
+        new CodecSnapshot.Reader(precision, settings.shardMap(), replica::deduplicateState);
   }
 
   boolean isReady() {

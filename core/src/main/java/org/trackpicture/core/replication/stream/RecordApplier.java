@@ -66,7 +66,8 @@ final class RecordApplier {
     this.replica = replica;
     decoder =
         new StreamDecoder(
-            new TrackDecoder(settings.precision(), settings.shardMap()), new SlotShards(settings.shardMap()));
+            new TrackDecoder(settings.precision(), settings.shardMap()),
+            new SlotShards(settings.shardMap()));
     receivedStateCounter = counters.getCounter("picture_states_received");
     shards =
         Stream.generate(() -> new Shard(StreamMessage.Begin.NO_REQUEST))
