@@ -59,6 +59,11 @@ public interface ClusterView {
   /** Returns whether the link of {@code postId} is slow enough to need a relay. */
   boolean isRadio(int postId);
 
+  /** Returns whether {@code postId} has announced that its link cannot carry the logs. */
+  default boolean takesStreams(int postId) {
+    return false;
+  }
+
   /** Returns whether the link of {@code postId} is fast in the roster, but slow at present. */
   default boolean isDegraded(int postId) {
     return isRadio(postId) && !Announcements.isRadioRate(getRoster().getPost(postId).linkKbps());

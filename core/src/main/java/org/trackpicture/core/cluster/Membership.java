@@ -154,6 +154,12 @@ public final class Membership implements ClusterView {
                 || reachability.isSuspectedBy(postId, getLocalPostId())));
   }
 
+  @Override
+  public boolean takesStreams(int postId) {
+    Announcement announcement = getAnnouncement(postId);
+    return announcement != null && announcement.measurements().takesStreams();
+  }
+
   public boolean isDraining(int postId) {
     Announcement announcement = getAnnouncement(postId);
     return announcement != null && announcement.draining();

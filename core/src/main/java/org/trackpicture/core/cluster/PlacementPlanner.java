@@ -5,7 +5,6 @@ import static org.trackpicture.core.placement.Plan.NO_POST;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -217,7 +216,6 @@ public final class PlacementPlanner {
   private ClusterState describeCluster(int ownRelayId) {
     Roster roster = localPost.getRoster();
     Map<String, Integer> idsByName = new HashMap<>();
-    Set<Integer> streamSubscriberIds = new HashSet<>();
     int maxDelayMillis = 0;
     for (RosterPost post : roster.posts()) {
       idsByName.put(post.name(), post.id());
@@ -225,9 +223,6 @@ public final class PlacementPlanner {
       Announcement announcement = announcements.getAnnouncement(post.id());
       if (announcement != null) {
         rates.mergeRates(post.id(), announcement.measurements().shardRates());
-        if (announcement.measurements().takesStreams()) {
-          streamSubscriberIds.add(post.id());
-        }
       }
     }
     boolean hasRadioQuorum = hasLastingRadioQuorum();
@@ -266,7 +261,11 @@ public final class PlacementPlanner {
                         idsByName.getOrDefault(settings.shardMap().getHomeName(shard), NO_POST)))
             .toList();
     return new ClusterState(
-        candidates, shards, hasRadioQuorum, settings.standbyCount(), streamSubscriberIds);
+        candidates,
+        shards,
+        hasRadioQuorum,
+        settings.standbyCount(),
+        idsByName.values().stream().filter(membership::takesStreams).collect(Collectors.toSet()));
   }
 
   /** The roster keeps the first rate of a post that has relocated to a radio. */

@@ -25,7 +25,17 @@ public final class BatchingPolicy {
   /** With many receivers, the headers of more messages would take over a tenth of 10 Mbit/s. */
   private static final int MAX_MESSAGES_PER_SECOND = 700;
 
+  private static final long REFERENCE_KBPS = 10_000;
+
   private BatchingPolicy() {}
+
+  /**
+   * Returns the number of receivers whose headers take the same share of 10 Mbit/s as those of
+   * {@code receiverCount} take of {@code linkKbps}. A narrow link thus gets longer intervals.
+   */
+  public static int scaleReceiverCount(int receiverCount, long linkKbps) {
+    return (int) Math.max(receiverCount, receiverCount * REFERENCE_KBPS / Math.max(1, linkKbps));
+  }
 
   /** Returns the time between the messages to one of {@code receiverCount} posts on fast links. */
   public static long getFastIntervalMillis(long roundTripMillis, int receiverCount) {

@@ -168,6 +168,16 @@ final class OwnerRole {
                   RefusalReason.OVERLOADED, grant.shard(), unsavedCount)));
       return;
     }
+    if (logs.isCongested()
+        && requests.stream()
+            .allMatch(request -> request instanceof Request.Report report && !report.isAlert())) {
+      onResults.accept(
+          Collections.nCopies(
+              requests.size(),
+              RefusalDetail.Template.LINK_CAPACITY.createRefusal(
+                  RefusalReason.OVERLOADED, grant.shard())));
+      return;
+    }
     List<Result> results = new ArrayList<>(submitted.getCount());
     if (decideResults(submitted, results)) {
       pendingResults.add(new PendingResults(storedLog.getLog().getIndex(), results, onResults));
@@ -305,7 +315,8 @@ final class OwnerRole {
         2 * standbyMillis > followerMillis
             && !settings.shardMap().isHomeShard(grant.shard(), ownerName),
         followerMillis,
-        membership.getPeerIds().size());
+        BatchingPolicy.scaleReceiverCount(
+            membership.getPeerIds().size(), getPathKbps(grant.standby().postId())));
   }
 
   private long getPathKbps(int peerId) {

@@ -4,13 +4,13 @@ import static org.trackpicture.core.placement.Plan.NO_POST;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.placement.Candidate.Health;
@@ -28,6 +28,7 @@ import org.trackpicture.core.placement.Candidate.Health;
  * has the reasons for the prices.
  */
 public final class PlacementPolicy {
+  /** The share of all reports whose groups can include one post, for each standby of a group. */
   private static final double MAX_INTERRUPTED_SHARE = 1.0 / 3;
 
   /** Few posts cannot meet {@link #MAX_INTERRUPTED_SHARE}, and may exceed their mean by this. */
@@ -35,9 +36,6 @@ public final class PlacementPolicy {
 
   /** Headers, results and repairs take up to 30% more, which makes 85%. */
   private static final double MAX_LINK_USE = 0.55;
-
-  /** Second standbys are placed last, and may take this much more. */
-  private static final double NOTICE_LINK_USE = 0.07;
 
   /** The usual size of a report of a track that its path has carried before. */
   private static final double KBITS_PER_FORWARDED_REPORT = 0.1;
@@ -55,9 +53,6 @@ public final class PlacementPolicy {
   /** The heartbeats and acknowledgements of each partner take up to 10% of a radio's link. */
   private static final double RADIO_PARTNER_PRICE_MILLIS = 400;
 
-  /** A radio that is a second standby publishes the shard once the fast posts are lost. */
-  private static final double RADIO_ROLE_PRICE_MILLIS = 150;
-
   /** Spreads the takeover of a lost post's shards over several standbys. */
   private static final double SAME_PARTNER_PRICE_MILLIS = 2;
 
@@ -67,10 +62,9 @@ public final class PlacementPolicy {
    */
   private static final double DISPLACEMENT_PRICE_MILLIS = 300;
 
-  // The discounts grow with the disturbance: a change of source, a transfer, a pause of reports,
-  // seconds of a radio's
-  // link.
-  private static final double PUBLISHER_DISCOUNT_MILLIS = 10;
+  // The discounts grow with the disturbance: a new epoch, a transfer, a pause of reports, and
+  // seconds of a radio's link.
+  private static final double MEMBER_DISCOUNT_MILLIS = 10;
   private static final double STANDBY_DISCOUNT_MILLIS = 60;
   private static final double OWNER_DISCOUNT_MILLIS = 100;
   private static final double RADIO_DISCOUNT_MILLIS = 250;
@@ -107,8 +101,10 @@ public final class PlacementPolicy {
   private final double maxShare;
   private final double typicalDelayMillis;
   private final int minDelayMillis;
-  private final int[] ownerIds;
-  private final int[] standbyIds;
+
+  /** By shard, the owner and then the standbys. */
+  private final int[][] groups;
+
   private final int[] relayIds;
   private final Map<Integer, List<Integer>> relayRankings = new HashMap<>();
   private boolean hasMovedRole;
@@ -131,44 +127,39 @@ public final class PlacementPolicy {
             .summaryStatistics();
     typicalDelayMillis = delaysMillis.getAverage();
     minDelayMillis = delaysMillis.getCount() == 0 ? 0 : delaysMillis.getMin();
-    ownerIds = state.shards().stream().mapToInt(ShardDemand::ownerId).toArray();
-    standbyIds =
+    groups =
         state.shards().stream()
-            .mapToInt(shard -> isIncomplete(shard) ? NO_POST : shard.standbyId())
-            .toArray();
+            .map(
+                shard ->
+                    shard.getGroup().stream()
+                        .limit(1 + state.standbyCount())
+                        .mapToInt(id -> id)
+                        .toArray())
+            .toArray(int[][]::new);
     relayIds =
         posts.stream()
             .mapToInt(post -> post.radio() && post.isAvailable() ? post.relayId() : NO_POST)
             .toArray();
     load = new LoadModel(state);
-    maxShare = Math.max(MAX_INTERRUPTED_SHARE, MAX_SHARE_FACTOR * load.getMeanShare());
-    IntStream.range(0, ownerIds.length).forEach(shard -> addPairLoad(shard, 1));
+    maxShare =
+        Math.max(
+            state.standbyCount() * MAX_INTERRUPTED_SHARE, MAX_SHARE_FACTOR * load.getMeanShare());
+    IntStream.range(0, groups.length).forEach(shard -> addGroupLoad(shard, 1));
     IntStream.range(0, relayIds.length).forEach(id -> load.addRelay(id, relayIds[id], 1));
   }
 
-  /**
-   * Returns whether the group of {@code shard} is about to gain a member. Its standby can then as
-   * well be the second, so this shard takes the uneven load that a loss has left, and no other
-   * moves.
-   */
-  private boolean isIncomplete(ShardDemand shard) {
-    return state.standbyCount() > 1
-        && shard.standbyId() != NO_POST
-        && shard.secondStandbyId() == NO_POST
-        && !posts.get(shard.ownerId()).radio()
-        && !posts.get(shard.standbyId()).radio()
-        && IntStream.of(availableIds)
-            .anyMatch(id -> canBeSecondStandby(shard, shard.ownerId(), shard.standbyId(), id));
-  }
-
-  private boolean canBeSecondStandby(ShardDemand shard, int ownerId, int standbyId, int postId) {
-    return postId != ownerId
+  /** A commit waits for every standby, so a group rather lacks a second one than has a slow one. */
+  private boolean canBeSecondStandby(int shard, int postId) {
+    ShardDemand demand = getShard(shard);
+    int ownerId = groups[shard][0];
+    int standbyId = groups[shard][1];
+    return standbyId != NO_POST
         && postId != standbyId
-        && !state.isOnlyMemberOutsideSite(shard, ownerId, standbyId, postId)
+        && !state.isOnlyMemberOutsideSite(demand, ownerId, standbyId, postId)
         && posts.get(postId).keepsRoles()
         && (posts.get(postId).radio()
-            ? needsSecondRadio(ownerId, standbyId)
-                && load.getSecondLinkUse(postId, shard) <= MAX_LINK_USE
+            ? needsRadio(groups[shard], 2)
+                && load.getLinkUse(postId, load.getRoleKbps(demand, postId, 2)) <= MAX_LINK_USE
             : !state.streamSubscriberIds().contains(postId));
   }
 
@@ -176,8 +167,10 @@ public final class PlacementPolicy {
    * Radios that are a quorum must continue without the fast posts. If each were left alone in its
    * groups, the copies and the votes of all shards would fill their links at once.
    */
-  private boolean needsSecondRadio(int ownerId, int standbyId) {
-    return state.radiosAreQuorum() && posts.get(ownerId).radio() != posts.get(standbyId).radio();
+  private boolean needsRadio(int[] groupIds, int roleIndex) {
+    boolean hasRadioOwner = posts.get(groupIds[0]).radio();
+    return state.radiosAreQuorum()
+        && (roleIndex == 1 ? !hasRadioOwner : hasRadioOwner != posts.get(groupIds[1]).radio());
   }
 
   /** Returns the same plan for the same {@code state}, on every post. */
@@ -191,19 +184,26 @@ public final class PlacementPolicy {
       hasMovedRole = false;
       sortShards(shard -> getShard(shard).homeId() == NO_POST ? 1 : 0).forEach(this::placeOwner);
       IntStream.of(availableIds).filter(id -> posts.get(id).radio()).forEach(this::placeRelay);
-      // Only the roles of earlier shards count towards a post's limit, so these displace later
-      // ones.
-      long[] placedWeights = new long[posts.size()];
-      sortShards(shard -> -getStandbyPriority(ownerIds[shard]))
-          .forEach(shard -> placeStandby(shard, placedWeights));
+      int[] backupCounts = new int[posts.size()];
+      IntStream.of(availableIds).forEach(id -> placeBackup(id, backupCounts));
+      // Only the roles of earlier shards count towards a fast post's limits, so these displace
+      // later ones.
+      LoadModel placedLoad = new LoadModel(state);
+      for (int shard : sortShards(shard -> -getStandbyPriority(groups[shard][0]))) {
+        for (int roleIndex = 1;
+            roleIndex < groups[shard].length && groups[shard][0] != NO_POST;
+            roleIndex++) {
+          placeStandby(shard, roleIndex, placedLoad);
+        }
+      }
     }
-    int[] backupCounts = new int[posts.size()];
-    IntStream.of(availableIds).forEach(id -> placeBackup(id, backupCounts));
-    return new Plan(
-        Arrays.stream(ownerIds).boxed().toList(),
-        Arrays.stream(standbyIds).boxed().toList(),
-        placeSecondStandbys(),
-        relayRankings);
+    return new Plan(listHolders(0), listHolders(1), listHolders(2), relayRankings);
+  }
+
+  private List<Integer> listHolders(int roleIndex) {
+    return Arrays.stream(groups)
+        .map(group -> roleIndex < group.length ? group[roleIndex] : NO_POST)
+        .toList();
   }
 
   /**
@@ -254,93 +254,40 @@ public final class PlacementPolicy {
 
   private void placeOwner(int shard) {
     ShardDemand demand = getShard(shard);
-    if (demand.ownerFixed()) {
-      return;
-    }
-    addPairLoad(shard, -1);
-    int ownerId =
-        goesHome(demand) ? demand.homeId() : selectPost(id -> true, id -> rateOwner(shard, id));
-    hasMovedRole |= ownerId != ownerIds[shard];
-    standbyIds[shard] = ownerId == standbyIds[shard] ? ownerIds[shard] : standbyIds[shard];
-    ownerIds[shard] = ownerId;
-    addPairLoad(shard, 1);
-  }
-
-  private void placeStandby(int shard, long[] placedWeights) {
-    if (ownerIds[shard] == NO_POST) {
-      return;
-    }
-    addPairLoad(shard, -1);
-    int standbyId =
-        selectPost(id -> id != ownerIds[shard], id -> rateStandby(shard, id, placedWeights[id]));
-    hasMovedRole |= standbyId != standbyIds[shard];
-    standbyIds[shard] = standbyId;
-    addPairLoad(shard, 1);
-    if (standbyId != NO_POST) {
-      placedWeights[standbyId] += getShard(shard).getWeight();
+    if (!demand.ownerFixed()) {
+      placeRole(
+          shard,
+          0,
+          () ->
+              goesHome(demand)
+                  ? demand.homeId()
+                  : selectPost(id -> true, id -> rateOwner(shard, id)));
     }
   }
 
-  /**
-   * A second standby sends only notices, so it moves no other role. A commit waits for it, so it
-   * must be a fast post, and as near as the first, but a far nearer one would waste a scarce link.
-   * Its share of the reports has no limit, which would send it to a distant post and delay every
-   * commit.
-   */
-  private List<Integer> placeSecondStandbys() {
-    List<Integer> secondIds = new ArrayList<>(Collections.nCopies(ownerIds.length, NO_POST));
-    for (int shard : sortShards(shard -> -getStandbyPriority(ownerIds[shard]))) {
-      if (state.standbyCount() > 1 && standbyIds[shard] != NO_POST) {
-        int postId =
+  private void placeStandby(int shard, int roleIndex, LoadModel placedLoad) {
+    placeRole(
+        shard,
+        roleIndex,
+        () ->
             selectPost(
-                id -> canBeSecondStandby(getShard(shard), ownerIds[shard], standbyIds[shard], id),
-                id -> rateSecondStandby(shard, id));
-        secondIds.set(shard, postId);
-        load.addSecondStandby(getShard(shard), ownerIds[shard], standbyIds[shard], postId);
-      }
-    }
-    return List.copyOf(secondIds);
+                id -> id != groups[shard][0] && (roleIndex == 1 || canBeSecondStandby(shard, id)),
+                id -> rateStandby(shard, roleIndex, id, placedLoad)));
+    placedLoad.addRole(getShard(shard), groups[shard], roleIndex, 1);
   }
 
-  private Choice rateSecondStandby(int shard, int postId) {
-    ShardDemand demand = getShard(shard);
-    int ownerId = ownerIds[shard];
-    Candidate owner = posts.get(ownerId);
-    Candidate post = posts.get(postId);
-    boolean isHolder = demand.getGroup().contains(postId);
-    // A radio's backup becomes its next relay, and is then the first standby without a copy.
-    boolean isBackup = relayRankings.getOrDefault(ownerId, List.of()).indexOf(postId) == 1;
-    // A third of the roles are those of second standbys.
-    double share = load.getShare(postId, load.getSecondWeight(postId) + demand.getWeight()) * 2 / 3;
-    return new Choice(
-        postId,
-        findViolations(
-                postId,
-                isHolder,
-                post.radio() ? 0 : load.getNoticeLinkUse(postId) - NOTICE_LINK_USE,
-                0)
-            + Violation.WRONG_SITE.weighIf(
-                isInWrongSite(
-                    demand,
-                    postId,
-                    isHolder,
-                    post.sharesSiteWith(owner)
-                        && post.sharesSiteWith(posts.get(standbyIds[shard]))))
-            + Violation.NOT_PREFERRED.weighIf(!isPreferred(ownerId, postId))
-            + Violation.LINK_CLASS.weighIf(
-                post.radio() != needsSecondRadio(ownerId, standbyIds[shard]))
-            + Violation.SAME_FAILURE_DOMAIN.weighIf(
-                post.failureDomain().equals(owner.failureDomain())
-                    || post.failureDomain().equals(posts.get(standbyIds[shard]).failureDomain())),
-        (posts.get(standbyIds[shard]).delayMillis() - post.delayMillis() >= DELAY_CLASS_MILLIS
-                ? getLatencyCost(standbyIds[shard], owner.delayMillis()) + DISPLACEMENT_PRICE_MILLIS
-                : getLatencyCost(postId, owner.delayMillis()))
-            + (isHolder
-                ? -getStandbyDiscount(owner, post)
-                : getLoadPrice(postId, 0, share) + getPartnerPrice(standbyIds[shard], postId))
-            + getPartnerPrice(ownerId, postId)
-            + (post.radio() && !isHolder ? RADIO_ROLE_PRICE_MILLIS * load.getRoleCount(postId) : 0)
-            - (isBackup ? RADIO_PARTNER_PRICE_MILLIS : 0));
+  /** If {@code selector} returns another member, the two posts exchange their roles. */
+  private void placeRole(int shard, int roleIndex, IntSupplier selector) {
+    int[] groupIds = groups[shard];
+    int holderId = groupIds[roleIndex];
+    addGroupLoad(shard, -1);
+    int postId = selector.getAsInt();
+    hasMovedRole |= postId != holderId;
+    Arrays.setAll(
+        groupIds,
+        index -> postId != NO_POST && groupIds[index] == postId ? holderId : groupIds[index]);
+    groupIds[roleIndex] = postId;
+    addGroupLoad(shard, 1);
   }
 
   private boolean goesHome(ShardDemand demand) {
@@ -396,9 +343,9 @@ public final class PlacementPolicy {
 
   private Choice rateOwner(int shard, int postId) {
     ShardDemand demand = getShard(shard);
-    boolean isHolder = postId == ownerIds[shard];
+    boolean isHolder = postId == groups[shard][0];
     double share = load.getOwnedShare(postId, demand.getWeight());
-    double linkUse = load.getBaseLinkUse(postId, load.getOwnerKbps(demand, postId));
+    double linkUse = load.getBaseLinkUse(postId, load.getRoleKbps(demand, postId, 0));
     double discountMillis =
         posts.get(postId).radio() ? RADIO_PAIR_DISCOUNT_MILLIS : OWNER_DISCOUNT_MILLIS;
     // All posts must agree on a first owner, and they see a post become stable at different times.
@@ -410,43 +357,56 @@ public final class PlacementPolicy {
                 isInWrongSite(demand, postId, isHolder || isFirstOwner, false))
             + Violation.LINK_CLASS.weighIf(posts.get(postId).radio()),
         getLatencyCost(postId, minDelayMillis)
-            // Owners have half of all roles.
-            + getLoadPrice(postId, linkUse, 2 * share)
+            + getLoadPrice(postId, linkUse, groups[shard].length * share)
             - (isHolder ? discountMillis : 0));
   }
 
-  private Choice rateStandby(int shard, int postId, long placedWeight) {
+  /** Both standbys send only notices, and a commit waits for both, so they are rated alike. */
+  private Choice rateStandby(int shard, int roleIndex, int postId, LoadModel placedLoad) {
     ShardDemand demand = getShard(shard);
-    int ownerId = ownerIds[shard];
-    Candidate owner = posts.get(ownerId);
+    int[] groupIds = groups[shard];
+    Candidate owner = posts.get(groupIds[0]);
+    Candidate previous = posts.get(groupIds[roleIndex - 1]);
     Candidate post = posts.get(postId);
-    boolean isHolder = postId == standbyIds[shard];
-    boolean needsRadio = state.radiosAreQuorum() && !owner.radio();
-
-    double linkUse = load.getLinkUse(postId, load.getStandbyKbps(demand, postId));
-    double share = load.getOwnedShare(postId, placedWeight + demand.getWeight());
-    double discountMillis = getStandbyDiscount(owner, post);
-    double totalShare = load.getShare(postId, demand.getWeight());
+    boolean isMember = demand.getGroup().contains(postId);
+    boolean isHolder = postId == groupIds[roleIndex] || (roleIndex == 2 && isMember);
+    double roleKbps = load.getRoleKbps(demand, postId, roleIndex);
+    double linkUse = load.getLinkUse(postId, roleKbps);
+    double share = load.getShare(postId, demand.getWeight());
+    boolean displacesRole =
+        share > ADMISSION_FRACTION * maxShare
+            || linkUse > ADMISSION_FRACTION * MAX_LINK_USE
+            || (!owner.radio() && postId == groupIds[groupIds.length - 1]);
+    boolean precedesOthers = !post.radio() && (isHolder || getStandbyPriority(groupIds[0]) > 0);
     return new Choice(
         postId,
-        findViolations(postId, isHolder, linkUse, share)
-            + Violation.NOT_PREFERRED.weighIf(!isPreferred(ownerId, postId))
+        (precedesOthers
+                ? findViolations(
+                    postId,
+                    isHolder,
+                    load.getBaseLinkUse(postId, 0) + placedLoad.getLinkUse(postId, roleKbps),
+                    load.getOwnedShare(postId, 0) + placedLoad.getShare(postId, demand.getWeight()))
+                : findViolations(postId, isHolder, linkUse, share))
+            + Violation.NOT_PREFERRED.weighIf(!isPreferred(groupIds[0], postId))
             + Violation.WRONG_SITE.weighIf(
-                isInWrongSite(demand, postId, isHolder, post.sharesSiteWith(owner)))
-            + Violation.LINK_CLASS.weighIf(post.radio() != needsRadio)
+                isInWrongSite(
+                    demand,
+                    postId,
+                    isHolder,
+                    post.sharesSiteWith(owner) && post.sharesSiteWith(previous)))
+            + Violation.LINK_CLASS.weighIf(post.radio() != needsRadio(groupIds, roleIndex))
             + Violation.SAME_FAILURE_DOMAIN.weighIf(
-                post.failureDomain().equals(owner.failureDomain()))
+                post.failureDomain().equals(owner.failureDomain())
+                    || post.failureDomain().equals(previous.failureDomain()))
             + Violation.RADIO_WITH_UNKNOWN_RATE.weighIf(
                 post.radio() && !isHolder && demand.updatesPerSecond() == ShardDemand.UNKNOWN_RATE),
         getLatencyCost(postId, owner.delayMillis())
-            + getLoadPrice(postId, linkUse, totalShare)
-            + (!isHolder && totalShare > ADMISSION_FRACTION * maxShare
-                ? DISPLACEMENT_PRICE_MILLIS
-                : 0)
-            + getPartnerPrice(ownerId, postId)
-            - (isHolder
-                ? discountMillis
-                : postId == demand.standbyId() ? PUBLISHER_DISCOUNT_MILLIS : 0));
+            + getLoadPrice(postId, linkUse, share)
+            + getPartnerPrice(groupIds, roleIndex, postId)
+            + (isHolder
+                ? -getStandbyDiscount(owner, post)
+                : (displacesRole ? DISPLACEMENT_PRICE_MILLIS : 0)
+                    - (isMember ? MEMBER_DISCOUNT_MILLIS : 0)));
   }
 
   /**
@@ -474,7 +434,9 @@ public final class PlacementPolicy {
     double limitFraction = isHolder ? 1 : ADMISSION_FRACTION;
 
     boolean isOverloaded = linkUse > limitFraction * MAX_LINK_USE;
-    return Violation.EXCESS_LOAD.weighIf(isOverloaded || share > limitFraction * maxShare)
+    boolean lacksLogs = !post.radio() && state.streamSubscriberIds().contains(postId);
+    return Violation.EXCESS_LOAD.weighIf(
+            isOverloaded || lacksLogs || share > limitFraction * maxShare)
         + Violation.UNSTABLE.weighIf(!isHolder && post.health() == Health.UNSTABLE)
         + Violation.CATCHING_UP.weighIf(!isHolder && post.health() == Health.CATCHING_UP)
         + Violation.IMPAIRED.weighIf(post.health() == Health.IMPAIRED)
@@ -502,15 +464,28 @@ public final class PlacementPolicy {
     return owner.radio() ? RADIO_PAIR_DISCOUNT_MILLIS : STANDBY_DISCOUNT_MILLIS;
   }
 
-  private double getPartnerPrice(int ownerId, int standbyId) {
-    int sharedRoleCount = load.getSharedRoleCount(ownerId, standbyId);
-    if (busyHubIds.contains(standbyId)) {
+  /** A radio's backup becomes its next relay, and is then the first standby without a copy. */
+  private double getPartnerPrice(int[] groupIds, int roleIndex, int postId) {
+    if (busyHubIds.contains(postId)) {
       return FULL_RADIO_PRICE_MILLIS;
     }
-    if (posts.get(ownerId).radio() || posts.get(standbyId).radio()) {
-      return sharedRoleCount == 0 ? RADIO_PARTNER_PRICE_MILLIS : 0;
+    boolean keepsSecondRole = roleIndex == 2 && postId == groupIds[roleIndex];
+    List<Integer> relayRanking = relayRankings.getOrDefault(groupIds[0], List.of());
+    if (relayRanking.contains(postId)) {
+      return keepsSecondRole || relayRanking.indexOf(postId) == roleIndex - 1
+          ? 0
+          : RADIO_PARTNER_PRICE_MILLIS;
     }
-    return SAME_PARTNER_PRICE_MILLIS * sharedRoleCount;
+    double priceMillis = 0;
+    for (int index = 0; index < roleIndex; index++) {
+      int sharedRoleCount = load.getSharedRoleCount(groupIds[index], postId);
+      if (posts.get(groupIds[index]).radio() || posts.get(postId).radio()) {
+        priceMillis += sharedRoleCount == 0 && !keepsSecondRole ? RADIO_PARTNER_PRICE_MILLIS : 0;
+      } else {
+        priceMillis += SAME_PARTNER_PRICE_MILLIS * sharedRoleCount;
+      }
+    }
+    return priceMillis;
   }
 
   private int selectPost(IntPredicate isAllowed, IntFunction<Choice> ratePost) {
@@ -536,7 +511,7 @@ public final class PlacementPolicy {
 
   /** Returns the shards by rank, and the busiest first within a rank. */
   private List<Integer> sortShards(IntFunction<Integer> getRank) {
-    return IntStream.range(0, ownerIds.length)
+    return IntStream.range(0, groups.length)
         .boxed()
         .sorted(
             Comparator.<Integer>comparingInt(getRank::apply)
@@ -544,8 +519,11 @@ public final class PlacementPolicy {
         .toList();
   }
 
-  private void addPairLoad(int shard, int count) {
-    load.addPair(getShard(shard), ownerIds[shard], standbyIds[shard], count);
+  private void addGroupLoad(int shard, int count) {
+    for (int roleIndex = 0; roleIndex < groups[shard].length; roleIndex++) {
+      load.addRole(getShard(shard), groups[shard], roleIndex, count);
+    }
+    load.addPartners(groups[shard], count);
   }
 
   private ShardDemand getShard(int shard) {

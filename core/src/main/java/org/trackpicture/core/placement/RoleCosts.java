@@ -1,18 +1,19 @@
 package org.trackpicture.core.placement;
 
+import org.trackpicture.core.link.BatchingPolicy;
+
 /**
- * The uplink rate that a role takes at a fast post besides the updates themselves, in kbit/s. A
- * shard writes about 20 batches a second at any load, and each has headers and notices.
+ * The uplink rate that a role takes at a fast post besides the updates themselves, in kbit/s. Each
+ * batch of a shard has headers and notices, and their number does not depend on the load.
  */
 public final class RoleCosts {
   public static final double OWNER_KBPS = 11;
 
-  private static final double MEMBER_NOTICE_KBPS = 3.5;
-  private static final double NOTICE_KBPS_PER_FOLLOWER = 0.5;
-  private static final double ENTRY_HEADER_KBPS_PER_FOLLOWER = 0.65;
+  private static final double MEMBER_NOTICE_BITS = 175;
+  private static final double NOTICE_BITS_PER_FOLLOWER = 25;
 
-  /** With more followers, batches become rarer. */
-  private static final int MAX_COUNTED_FOLLOWER_COUNT = 24;
+  /** That of the reference links. */
+  private static final long ROUND_TRIP_MILLIS = 600;
 
   /** A stream's payload is three quarters of its radio's link, and a backup gets a copy. */
   private static final double RELAY_STREAM_FACTOR = 1.5;
@@ -20,13 +21,10 @@ public final class RoleCosts {
   private RoleCosts() {}
 
   /** Returns the rate of either standby's notices. */
-  public static double getNoticeKbps(long followerCount) {
-    return MEMBER_NOTICE_KBPS
-        + NOTICE_KBPS_PER_FOLLOWER * Math.min(followerCount, MAX_COUNTED_FOLLOWER_COUNT);
-  }
-
-  static double getEntryHeaderKbps(long followerCount) {
-    return ENTRY_HEADER_KBPS_PER_FOLLOWER * Math.min(followerCount, MAX_COUNTED_FOLLOWER_COUNT);
+  public static double getNoticeKbps(int followerCount, int linkKbps) {
+    int receiverCount = BatchingPolicy.scaleReceiverCount(followerCount, linkKbps);
+    return (MEMBER_NOTICE_BITS + NOTICE_BITS_PER_FOLLOWER * followerCount)
+        / BatchingPolicy.getBatchIntervalMillis(false, false, ROUND_TRIP_MILLIS, receiverCount);
   }
 
   /** {@code logKbps} is the rate of all logs, which a stream does not exceed. */

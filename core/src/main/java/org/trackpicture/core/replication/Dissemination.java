@@ -17,7 +17,6 @@ import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.replication.channel.SourceMonitor;
-import org.trackpicture.core.replication.log.LogFactory;
 import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.replication.log.LogReplication;
 import org.trackpicture.core.replication.replica.Replica;
@@ -111,10 +110,17 @@ public final class Dissemination {
         new StreamFactory(clock, random, counters, settings, links, view, sourceMonitor, replica)
             .createCompactedStreams();
     logs =
-        new LogFactory(
-                clock, background, random, counters, settings, links, view, sourceMonitor, replica)
-            .createLogReplication(streams::predictRelayId);
-    logs.setStreamSubscribers(streams::hasSubscriber);
+        new LogReplication(
+            clock,
+            background,
+            random,
+            counters,
+            settings,
+            links,
+            view,
+            sourceMonitor,
+            replica,
+            streams::predictRelayId);
     standbyLagTracker = new StandbyLagTracker(view, replica, logs);
     catchUpTracker = new CatchUpTracker(view, replica, shown);
     confirmer =

@@ -186,17 +186,6 @@ class PlacementPolicyTest {
         .startsWith(radios.get(0).relayId);
   }
 
-  @Test
-  void distantPostsForwardOnlyIfTheNearOnesLackRoom() {
-    double[] spareKbps = {1_000, 3_000, 4_000, 0};
-    long[] delaysMillis = {300, 320, 550, 10};
-
-    assertThat(ForwarderShares.divideExcess(500, spareKbps, delaysMillis))
-        .containsExactly(0.25, 0.75, 0, 0);
-    assertThat(ForwarderShares.divideExcess(5_000, spareKbps, delaysMillis))
-        .containsExactly(0.125, 0.375, 0.5, 0);
-  }
-
   private List<Post> addEvenBrigade() {
     List<Post> posts = cluster.addFastPosts(16, 150);
     for (int index = 0; index < 32; index++) {

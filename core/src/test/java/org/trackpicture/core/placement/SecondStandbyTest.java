@@ -29,6 +29,40 @@ class SecondStandbyTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void nearPostsShareTheGroupsEvenly(long seed) {
+    PlannedCluster cluster = PlannedCluster.createField(seed);
+    cluster.standbyCount = 2;
+    cluster.applyPlan();
+
+    double totalRate = cluster.shards.stream().mapToDouble(shard -> shard.updatesPerSecond).sum();
+    for (Post post : cluster.posts.subList(13, 18)) {
+      double rate =
+          cluster.shards.stream()
+              .filter(shard -> getGroup(shard).contains(post.id))
+              .mapToDouble(shard -> shard.updatesPerSecond)
+              .sum();
+      assertThat(rate / totalRate).isBetween(0.4, 0.6);
+    }
+  }
+
+  @Test
+  void survivingStandbyKeepsItsRoleAfterALoss() {
+    PlannedCluster cluster = PlannedCluster.createField(1);
+    cluster.standbyCount = 2;
+    cluster.applyPlan();
+    cluster.posts.get(13).health = Candidate.Health.UNAVAILABLE;
+    List<Shard> interrupted =
+        cluster.shards.stream().filter(shard -> shard.secondStandbyId == 13).toList();
+    interrupted.forEach(shard -> shard.secondStandbyId = Plan.NO_POST);
+    List<Integer> survivorIds = interrupted.stream().map(shard -> shard.standbyId).toList();
+
+    cluster.applyPlan();
+
+    assertThat(interrupted).isNotEmpty().map(shard -> shard.standbyId).isEqualTo(survivorIds);
+  }
+
   @Test
   void groupSpansThreeFailureDomains() {
     PlannedCluster cluster = new PlannedCluster();

@@ -182,6 +182,11 @@ public final class FakePost implements ClusterView, PictureListener {
   }
 
   @Override
+  public boolean takesStreams(int postId) {
+    return !cluster.getPost(postId).dissemination.getLogs().isFollowing();
+  }
+
+  @Override
   public boolean isRadio(int postId) {
     return getLinkKbps(postId) < 1_000;
   }

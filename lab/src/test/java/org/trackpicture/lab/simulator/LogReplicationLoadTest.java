@@ -171,7 +171,7 @@ class LogReplicationLoadTest {
   /** The owner sends each entry to each standby. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void forwardersCarryAShardThatExceedsItsStandbysUplinkAlsoIfOneIsLost(int standbyCount) {
+  void forwardersCarryAShardThatExceedsItsOwnersUplinkAlsoIfOneIsLost(int standbyCount) {
     LinkClass linkClass = new LinkClass("narrow", 3_000, 150, 0.005);
     LoadedCluster loaded = startCluster(linkClass, standbyCount);
     Machine owner = loaded.cluster.getMachine(0);

@@ -34,6 +34,10 @@ final class ApplyQueue {
     this.workers = workers;
   }
 
+  boolean isEmpty() {
+    return turns.isEmpty();
+  }
+
   void addLog(ReplicatedLog log) {
     if (!queuedShards.get(log.getShard())) {
       queuedShards.set(log.getShard());

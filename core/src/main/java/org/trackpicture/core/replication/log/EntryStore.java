@@ -147,23 +147,6 @@ final class EntryStore {
   }
 
   /**
-   * Returns the entries, saved or not, from {@code start} to {@code end}, or null if one is absent.
-   */
-  @Nullable List<LogEntry> findChain(LogPosition start, LogPosition end) {
-    ArrayDeque<LogEntry> chain = new ArrayDeque<>();
-    for (LogPosition position = end;
-        !position.equals(start);
-        position = chain.getFirst().previous()) {
-      StoredEntry stored = position.isAfter(start) ? entries.findEntry(position) : null;
-      if (stored == null) {
-        return null;
-      }
-      chain.addFirst(stored.entry());
-    }
-    return List.copyOf(chain);
-  }
-
-  /**
    * Reports a reader at {@code position}. If it is far behind, retention is extended until it has
    * caught up and has had time to fetch what it missed.
    */

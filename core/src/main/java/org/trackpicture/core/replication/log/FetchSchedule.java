@@ -13,19 +13,24 @@ final class FetchSchedule {
   private static final double MAX_WAIT_ROUND_TRIPS = 5;
 
   // Factors of the wait at a search with and without a duplicate since the last one.
-  private static final double INCREASE_FACTOR = 1.2;
-  private static final double DECREASE_FACTOR = 0.95;
+  private static final double INCREASE_FACTOR = 1.25;
+  private static final double DECREASE_FACTOR = 0.8;
 
   private double waitRoundTrips = MIN_WAIT_ROUND_TRIPS;
   private boolean hasDuplicate;
-  private long nextSearchMillis;
+  private long searchMillis;
+  private long roundTripMillis;
 
   void onDuplicate() {
     hasDuplicate = true;
   }
 
-  boolean isSearchDue(long nowMillis) {
-    return nowMillis >= nextSearchMillis;
+  /** The entries of a sender that has just become silent will not arrive, so nothing waits. */
+  boolean isSearchDue(boolean hasSilentSender, long nowMillis) {
+    return nowMillis - searchMillis
+        >= (hasSilentSender ? MIN_WAIT_ROUND_TRIPS : waitRoundTrips)
+            * roundTripMillis
+            / SEARCHES_PER_WAIT;
   }
 
   void onSearch(long maxRoundTripMillis, long nowMillis) {
@@ -36,6 +41,7 @@ final class FetchSchedule {
                 MAX_WAIT_ROUND_TRIPS,
                 waitRoundTrips * (hasDuplicate ? INCREASE_FACTOR : DECREASE_FACTOR)));
     hasDuplicate = false;
-    nextSearchMillis = nowMillis + (long) (waitRoundTrips * maxRoundTripMillis / SEARCHES_PER_WAIT);
+    searchMillis = nowMillis;
+    roundTripMillis = maxRoundTripMillis;
   }
 }

@@ -1,55 +1,40 @@
 package org.trackpicture.core.replication.log;
 
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.replication.channel.AsOfTimes;
+import org.trackpicture.core.replication.channel.SourceMonitor;
 
 /**
- * What a source has sent of one shard to one follower.
- *
- * <ul>
- *   <li>{@code REPLICATE} to {@code SNAPSHOT}: the source lacks an entry that the follower needs.
- *   <li>{@code SNAPSHOT} to {@code REPLICATE}: the last part of the snapshot has been sent.
- * </ul>
+ * What a source has sent of one shard to one follower: its notices and commits, the entries that no
+ * post has forwarded, and those that the follower has fetched.
  */
 final class FollowerProgress {
-  enum State {
-    REPLICATE,
-    SNAPSHOT
-  }
-
   /** A follower that lacks more ranges gets a snapshot instead. */
   private static final int MAX_FETCH_COUNT = 1_024;
 
   private final ReplicatedLog log;
-  private final int ownedEpoch;
   private final ArrayDeque<EntryStore.Range> fetches = new ArrayDeque<>();
-
-  /** The ends of the entries after {@code sentPosition} that were sent before their commit. */
-  private final ArrayDeque<LogPosition> earlyEnds = new ArrayDeque<>();
-
   private LogPosition sentNotice = LogPosition.NONE;
-  private State state = State.REPLICATE;
+  private LogPosition snapshotPosition = LogPosition.NONE;
+  private boolean needsSnapshot;
 
   /** Every entry up to here has been sent or omitted. */
   private LogPosition sentPosition;
 
-  /** Every entry up to here has been sent. */
-  private LogPosition heldPosition;
-
-  /** The follower's watermark once it has all that was sent, or {@link LogMessage#NO_BASE}. */
+  /** The follower's last known watermark, or {@link LogMessage#NO_BASE}. */
   private long baseIndex;
+
+  /** Until then forwarded entries are sent too, which saves the round trip of a fetch. */
+  private long omitsFromMillis;
 
   private long lastClaimMillis = AsOfTimes.NEVER_MILLIS;
 
-  FollowerProgress(ReplicatedLog log, LogMessage.Subscribe request) {
+  FollowerProgress(ReplicatedLog log, LogMessage.Subscribe request, long nowMillis) {
     this.log = log;
-    ownedEpoch = request.ownedEpoch();
     sentPosition = request.position();
-    heldPosition = sentPosition;
     baseIndex = request.baseIndex();
+    omitsFromMillis =
+        request.lacksEntries() ? nowMillis + SourceMonitor.SOURCE_TRIAL_MILLIS : nowMillis;
   }
 
   ReplicatedLog getLog() {
@@ -62,13 +47,14 @@ final class FollowerProgress {
 
   /** A source that is behind the follower's replica has nothing to offer yet. */
   boolean isSnapshotDue() {
-    return state == State.SNAPSHOT && log.isAtWatermark() && log.getPosition().index() >= baseIndex;
+    return needsSnapshot && log.isAtWatermark() && log.getPosition().index() >= baseIndex;
   }
 
-  void onSnapshotSent(LogPosition position) {
-    state = State.REPLICATE;
+  void onSnapshotSent(LogPosition position, long nowMillis) {
+    omitsFromMillis = nowMillis + SourceMonitor.SOURCE_TRIAL_MILLIS;
+    needsSnapshot = false;
     sentPosition = position;
-    heldPosition = position;
+    snapshotPosition = position;
     baseIndex = position.index();
   }
 
@@ -78,84 +64,69 @@ final class FollowerProgress {
         .retainAfter(fetches.isEmpty() ? sentPosition : fetches.getFirst().start(), nowMillis);
   }
 
-  void addFetch(EntryStore.Range range) {
-    fetches.add(range);
+  void addFetch(LogMessage.Fetch fetch) {
+    if (baseIndex != LogMessage.NO_BASE) {
+      baseIndex = Math.max(baseIndex, fetch.baseIndex());
+    }
+    fetches.add(fetch.range());
     if (fetches.size() > MAX_FETCH_COUNT) {
       fetches.clear();
-      state = State.SNAPSHOT;
+      needsSnapshot = true;
     }
   }
 
-  /** Writes the entries that the log has applied since the last call, and their commit. */
+  /** Writes the entries that the log has applied since the last call, and a commit or a notice. */
   void writeNewEntries(RecordOutput output, long nowMillis) {
     LogPosition startPosition = sentPosition;
     while (canContinue(sentPosition, output)) {
-      LogEntry entry = findSuccessor(sentPosition);
+      LogEntry entry = log.getStore().findSavedSuccessor(sentPosition);
       if (entry != null) {
         sentPosition = entry.end();
-        if (takeEarlyEnd(entry.end())) {
-          markHeld(entry);
-        } else if (!isOmitted(entry)) {
-          writeEntry(entry, output);
+        if (!entry.isForwarded() || nowMillis < omitsFromMillis) {
+          output.writeEntry(log.getShard(), entry);
         }
+      } else if (baseIndex == LogMessage.NO_BASE || baseIndex >= sentPosition.index()) {
+        needsSnapshot = true;
+      } else {
+        // Only the follower knows which forwarded entries it has. Its fetch states that.
+        sentPosition = log.getPosition();
       }
     }
-    if (!sentPosition.isAfter(startPosition)) {
-      return;
+    boolean isCurrent = !needsSnapshot && !log.getPosition().isAfter(sentPosition);
+    if (sentPosition.isAfter(startPosition)) {
+      if (isCurrent && !log.isOwnNoticeAhead()) {
+        writeClaim(output, nowMillis, 0);
+      } else {
+        output.writeCommit(log.getShard(), sentPosition);
+      }
     }
-    if (sentPosition.equals(log.getPosition()) && !log.isOwnNoticeAhead()) {
+    if (isCurrent
+        && log.isOwnNoticeAhead()
+        && log.getOwnNotice().isAfter(sentNotice)
+        && output.hasCapacity()) {
+      sentNotice = log.getOwnNotice();
       writeClaim(output, nowMillis, 0);
-    } else {
-      output.writeCommit(log.getShard(), sentPosition);
     }
   }
 
-  /** The first of two standbys sends its entries with its notice, without the second's. */
-  void writeUnsavedEntries(RecordOutput output, long nowMillis) {
-    LogPosition notice = log.getOwnNotice();
-    if (!log.isOwnNoticeAhead()
-        || !notice.isAfter(sentNotice)
-        || state != State.REPLICATE
-        || log.getPosition().isAfter(sentPosition)
-        || !output.hasCapacity()) {
-      return;
-    }
-    List<LogEntry> chain =
-        log.getStore().findChain(LogPosition.getLater(sentNotice, sentPosition), notice);
-    for (LogEntry entry : Objects.requireNonNullElse(chain, List.<LogEntry>of())) {
-      if (!isOmitted(entry)) {
-        output.writeEntry(log.getShard(), entry);
-        earlyEnds.add(entry.end());
-      }
-    }
-    sentNotice = notice;
-    writeClaim(output, nowMillis, 0);
-  }
-
-  private boolean takeEarlyEnd(LogPosition end) {
-    boolean wasSent = false;
-    while (!earlyEnds.isEmpty() && !earlyEnds.getFirst().isAfter(end)) {
-      wasSent = earlyEnds.removeFirst().equals(end);
-    }
-    return wasSent;
-  }
-
-  /** Writes the omitted entries that the follower has requested. */
+  /** Writes the entries that the follower has requested. */
   void writeFetchedEntries(RecordOutput output) {
     while (!fetches.isEmpty()) {
-      LogPosition start = LogPosition.getLater(fetches.getFirst().start(), heldPosition);
+      LogPosition start = LogPosition.getLater(fetches.getFirst().start(), snapshotPosition);
       if (!fetches.getFirst().end().isAfter(start)) {
         fetches.removeFirst();
         continue;
       }
-      LogEntry entry = canContinue(start, output) ? findSuccessor(start) : null;
+      if (!canContinue(start, output)) {
+        return;
+      }
+      LogEntry entry = log.getStore().findSavedSuccessor(start);
       if (entry == null) {
+        needsSnapshot = true;
         return;
       }
       fetches.addFirst(new EntryStore.Range(entry.end(), fetches.removeFirst().end()));
-      if (isOmitted(entry)) {
-        writeEntry(entry, output);
-      }
+      output.writeEntry(log.getShard(), entry);
     }
   }
 
@@ -181,30 +152,6 @@ final class FollowerProgress {
   }
 
   private boolean canContinue(LogPosition position, RecordOutput output) {
-    return state == State.REPLICATE && log.getPosition().isAfter(position) && output.hasCapacity();
-  }
-
-  private @Nullable LogEntry findSuccessor(LogPosition position) {
-    LogEntry entry = log.getStore().findSavedSuccessor(position);
-    if (entry == null) {
-      state = State.SNAPSHOT;
-    }
-    return entry;
-  }
-
-  private boolean isOmitted(LogEntry entry) {
-    return entry.isForwarded() || entry.end().epoch() == ownedEpoch;
-  }
-
-  private void writeEntry(LogEntry entry, RecordOutput output) {
-    output.writeEntry(log.getShard(), entry);
-    markHeld(entry);
-  }
-
-  private void markHeld(LogEntry entry) {
-    if (entry.previous().equals(heldPosition)) {
-      heldPosition = entry.end();
-      baseIndex = Math.max(baseIndex, heldPosition.index());
-    }
+    return !needsSnapshot && log.getPosition().isAfter(position) && output.hasCapacity();
   }
 }

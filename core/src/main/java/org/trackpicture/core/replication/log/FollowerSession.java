@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication.log;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -8,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Background;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.host.TaskQueue;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
@@ -18,11 +21,16 @@ import org.trackpicture.core.replication.channel.AsOfTimes;
 
 /** Sends one peer the logs that it follows here, and the entries that this post forwards. */
 final class FollowerSession {
-  /** Forwarded entries beyond this queue are dropped. The follower then fetches them. */
+  /** A notice behind a longer queue would arrive after the first standby's commit. */
   private static final int MAX_QUEUED_BYTES = 64 << 10;
+
+  /** A follower fetches the forwarded entries that have waited this long, so they are dropped. */
+  private static final long MAX_FORWARD_WAIT_MILLIS = 2 * TimeBase.LAG_BOUND_MILLIS;
 
   /** Encoding this many parts takes about 5 ms. */
   private static final int MAX_SNAPSHOT_PARTS_PER_POLL = 4;
+
+  private record WaitingForward(LogMessage.Forward message, long sinceMillis) {}
 
   private final Counters counters;
   private final ClusterSettings settings;
@@ -33,6 +41,9 @@ final class FollowerSession {
   private final RecordOutput output;
   private final List<FollowerProgress> progresses = new ArrayList<>();
 
+  /** Unlike the link's queue, these can be dropped when the peer changes to a stream. */
+  private final ArrayDeque<WaitingForward> forwards = new ArrayDeque<>();
+
   /** One snapshot is sent at a time, which limits the memory at both ends. */
   private @Nullable OutgoingSnapshot snapshot;
 
@@ -42,11 +53,11 @@ final class FollowerSession {
   private long nextSendMillis;
 
   FollowerSession(
+      Clock clock,
       Counters counters,
       ClusterSettings settings,
       Links links,
       ClusterView view,
-      LogFactory factory,
       Background background,
       int peerId) {
     this.counters = counters;
@@ -55,16 +66,16 @@ final class FollowerSession {
     this.view = view;
     snapshotTasks = new TaskQueue(background);
     this.peerId = peerId;
-    output = factory.createRecordOutput(peerId);
+    output = new RecordOutput(clock, counters, settings, links, view, peerId);
   }
 
   int getPeerId() {
     return peerId;
   }
 
-  void addSubscription(ReplicatedLog log, LogMessage.Subscribe request) {
+  void addSubscription(ReplicatedLog log, LogMessage.Subscribe request, long nowMillis) {
     removeSubscription(log.getShard());
-    progresses.add(new FollowerProgress(log, request));
+    progresses.add(new FollowerProgress(log, request, nowMillis));
   }
 
   void removeSubscription(int shard) {
@@ -87,17 +98,37 @@ final class FollowerSession {
     progresses.forEach(progress -> progress.retainEntries(nowMillis));
   }
 
-  void forwardEntries(LogMessage.Forward message) {
-    if (links.getQueuedBytes(peerId, Channel.PICTURE) > MAX_QUEUED_BYTES) {
-      counters.incrementCounter("picture_forwards_dropped");
-      return;
-    }
-    message.entries().forEach(entry -> output.writeEntry(message.shard(), entry));
-    if (message.commit().isAfter(LogPosition.NONE)) {
-      output.writeCommit(message.shard(), message.commit());
-    }
+  void forwardEntries(LogMessage.Forward message, long nowMillis) {
+    forwards.add(new WaitingForward(message, nowMillis));
+    writeForwards(nowMillis);
     if (output.getByteCount() >= Network.MAX_DATAGRAM_BYTES / 2) {
       output.flushRecords();
+    }
+  }
+
+  /** Returns whether the peer is heard, and a forwarded entry has long waited for the link. */
+  boolean hasBacklog(long nowMillis) {
+    return !forwards.isEmpty()
+        && nowMillis - forwards.getFirst().sinceMillis() > TimeBase.LAG_BOUND_MILLIS
+        && !links.isSilent(peerId);
+  }
+
+  private void writeForwards(long nowMillis) {
+    while (!forwards.isEmpty()) {
+      if (nowMillis - forwards.getFirst().sinceMillis() > MAX_FORWARD_WAIT_MILLIS
+          || view.isRadio(peerId)
+          || view.takesStreams(peerId)) {
+        counters.incrementCounter("picture_forwards_dropped");
+        forwards.removeFirst();
+      } else if (output.hasCapacity()) {
+        LogMessage.Forward message = forwards.removeFirst().message();
+        message.entries().forEach(entry -> output.writeEntry(message.shard(), entry));
+        if (message.commit().isAfter(LogPosition.NONE)) {
+          output.writeCommit(message.shard(), message.commit());
+        }
+      } else {
+        return;
+      }
     }
   }
 
@@ -112,17 +143,17 @@ final class FollowerSession {
     if (nowMillis >= nextSendMillis) {
       sendRecords(nowMillis, sessionCount);
     }
-    continueSnapshot();
+    continueSnapshot(nowMillis);
   }
 
   private void sendRecords(long nowMillis, int sessionCount) {
     for (FollowerProgress progress : progresses) {
       progress.writeNewEntries(output, nowMillis);
-      progress.writeUnsavedEntries(output, nowMillis);
     }
     for (FollowerProgress progress : progresses) {
       progress.writeFetchedEntries(output);
     }
+    writeForwards(nowMillis);
     boolean hasRecords = output.getByteCount() > 0;
     boolean hasCapacity = output.hasCapacity();
     // Without claims, a follower on a full link could not measure the rate of the logs.
@@ -140,7 +171,9 @@ final class FollowerSession {
                 + (isRadioLink
                     ? BatchingPolicy.getRadioIntervalMillis(false)
                     : BatchingPolicy.getFastIntervalMillis(
-                        links.getRoundTripMillis(peerId), sessionCount));
+                        links.getRoundTripMillis(peerId),
+                        BatchingPolicy.scaleReceiverCount(
+                            sessionCount, view.getLinkKbps(view.getLocalPostId()))));
       }
     }
     if (hasRecords && !hasCapacity) {
@@ -165,7 +198,7 @@ final class FollowerSession {
         });
   }
 
-  private void continueSnapshot() {
+  private void continueSnapshot(long nowMillis) {
     for (int index = 0;
         snapshot == null && snapshotTasks.isIdle() && index < progresses.size();
         index++) {
@@ -185,7 +218,7 @@ final class FollowerSession {
     if (snapshot.isComplete()) {
       findProgress(snapshot.getHeader().shard())
           .orElseThrow()
-          .onSnapshotSent(snapshot.getHeader().position());
+          .onSnapshotSent(snapshot.getHeader().position(), nowMillis);
       snapshot = null;
     }
   }

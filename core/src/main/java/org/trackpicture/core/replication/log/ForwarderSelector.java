@@ -10,7 +10,6 @@ import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.placement.ForwarderShares;
 import org.trackpicture.core.placement.RoleCosts;
 
 /**
@@ -18,10 +17,10 @@ import org.trackpicture.core.placement.RoleCosts;
  * different posts, so the owner sends one more copy however many share the work.
  */
 final class ForwarderSelector {
-  /** Roles may take this share of an uplink. Headers, requests and repairs need about 30% more. */
-  private static final double UPLINK_SHARE = 0.5;
+  /** Roles may take this share of an uplink. Headers and requests need about 20% more. */
+  private static final double UPLINK_SHARE = 0.6;
 
-  /** When all uplinks are full, forwarding helps only a standby that is well above the others. */
+  /** When all uplinks are full, forwarding helps only an owner that is well above the others. */
   private static final double MAX_RATIO_TO_MEAN_SHARE = 1.2;
 
   /** A slower log has too few batches for its {@link RoleCosts} to matter. */
@@ -35,8 +34,8 @@ final class ForwarderSelector {
   /** By shard and post, the bytes by which the post is behind its share. */
   private final Map<Integer, double[]> deficitsByShard = new HashMap<>();
 
-  /** By shard, the standby that the loads assume. */
-  private final int[] standbyIds;
+  /** By shard, the post that the loads assume to send its entries. */
+  private final int[] senderIds;
 
   // By post: what it would send without forwarders, and what it may send.
   private double[] demandKbps = {};
@@ -49,7 +48,7 @@ final class ForwarderSelector {
     this.links = links;
     this.rates = rates;
     this.view = view;
-    standbyIds = new int[settings.getShardCount()];
+    senderIds = new int[settings.getShardCount()];
   }
 
   /** Every owner follows every log, so all of them compute about the same loads. */
@@ -75,14 +74,17 @@ final class ForwarderSelector {
       Grant grant = view.getGrant(shard);
       logKbps += rates.getKbps(shard);
       if (grant != null && Collections.max(grant.getMemberIds()) < postCount) {
-        standbyIds[shard] = grant.standby().postId();
-        demandKbps[grant.standby().postId()] +=
-            rates.getKbps(shard) * Math.max(0, followerIds.length - 2);
-        demandKbps[grant.owner().postId()] += rates.getKbps(shard) * (1 + grant.standbys().size());
+        int ownerId = grant.owner().postId();
+        senderIds[shard] = rates.followsLogs(ownerId) ? ownerId : grant.standby().postId();
+        demandKbps[senderIds[shard]] +=
+            rates.getKbps(shard) * Math.max(0, followerIds.length - grant.getMembers().size());
+        // The standbys get their own copies, and so does a forwarder.
+        roleKbps[ownerId] += rates.getKbps(shard) * grant.getMembers().size();
         if (rates.getKbps(shard) >= MIN_ACTIVE_KBPS) {
-          roleKbps[grant.owner().postId()] += RoleCosts.OWNER_KBPS;
+          roleKbps[ownerId] += RoleCosts.OWNER_KBPS;
           for (Incarnation standby : grant.standbys()) {
-            roleKbps[standby.postId()] += RoleCosts.getNoticeKbps(followerIds.length);
+            roleKbps[standby.postId()] +=
+                RoleCosts.getNoticeKbps(followerIds.length, view.getLinkKbps(standby.postId()));
           }
         }
       }
@@ -106,26 +108,28 @@ final class ForwarderSelector {
     return medianRoundTripMillis;
   }
 
-  /** Returns the post that sends the next entry of {@code grant}: its standby, or a forwarder. */
+  /**
+   * Returns the post that sends the next entry of {@code grant}: this owner, its first standby, or
+   * a forwarder.
+   */
   int selectSender(Grant grant, int byteCount) {
-    int standbyId = grant.standby().postId();
-    // Until the next sample, a new standby would get every entry of a busy shard.
-    if (standbyId != standbyIds[grant.shard()]) {
+    int ownerId = view.getLocalPostId();
+    // Until the next sample, a new owner would send every entry of a busy shard itself.
+    if (ownerId != senderIds[grant.shard()]) {
       updateLoads();
+      senderIds[grant.shard()] = ownerId;
     }
-    if (!rates.followsLogs(view.getLocalPostId())
-        || view.isRadio(standbyId)
-        || standbyId >= demandKbps.length
-        || (demandKbps[standbyId] <= budgetKbps[standbyId] && !links.isSilent(standbyId))) {
-      return standbyId;
+    if (Collections.max(grant.getMemberIds()) >= demandKbps.length
+        || demandKbps[ownerId] <= budgetKbps[ownerId]) {
+      return ownerId;
     }
-    double[] shares = computeShares(standbyId);
+    double[] shares = computeShares(ownerId, grant.standby().postId());
     double[] deficits =
         deficitsByShard.compute(
             grant.shard(),
             (shard, old) ->
                 old != null && old.length == shares.length ? old : new double[shares.length]);
-    int senderId = standbyId;
+    int senderId = ownerId;
     double maxDeficit = Double.NEGATIVE_INFINITY;
     for (int postId = 0; postId < shares.length; postId++) {
       deficits[postId] += shares[postId] * byteCount;
@@ -139,29 +143,26 @@ final class ForwarderSelector {
   }
 
   /**
-   * Returns each post's share of the entries. The standby keeps what fits its budget, or nothing
-   * while it is overdue: its successor then has only a commit to send. Other posts take the rest.
+   * Returns each post's share of the entries. The owner keeps what fits its budget. The first
+   * standby is next, because it needs no further copy. Other posts take the rest, by their spare
+   * rates.
    */
-  private double[] computeShares(int standbyId) {
+  private double[] computeShares(int ownerId, int standbyId) {
     double[] spareKbps = new double[demandKbps.length];
     Arrays.setAll(
         spareKbps,
-        postId ->
-            postId != standbyId && canForward(postId)
-                ? Math.max(0, budgetKbps[postId] - demandKbps[postId])
-                : 0);
-    double totalSpareKbps = Arrays.stream(spareKbps).sum();
-    double standbyShare =
-        totalSpareKbps == 0
-            ? 1
-            : links.isSilent(standbyId) ? 0 : budgetKbps[standbyId] / demandKbps[standbyId];
-    long[] delaysMillis = new long[spareKbps.length];
-    Arrays.setAll(delaysMillis, postId -> links.getRoundTripMillis(postId) / 2);
+        postId -> canForward(postId) ? Math.max(0, budgetKbps[postId] - demandKbps[postId]) : 0);
+    double excessKbps = demandKbps[ownerId] - budgetKbps[ownerId];
+    double standbyKbps = Math.min(excessKbps, spareKbps[standbyId]);
+    spareKbps[standbyId] = 0;
+    double totalKbps = Arrays.stream(spareKbps).sum();
+    double remainingShare = (excessKbps - standbyKbps) / demandKbps[ownerId];
     double[] shares =
-        ForwarderShares.divideExcess(
-            (1 - standbyShare) * demandKbps[standbyId], spareKbps, delaysMillis);
-    Arrays.setAll(shares, postId -> (1 - standbyShare) * shares[postId]);
-    shares[standbyId] = standbyShare;
+        Arrays.stream(spareKbps)
+            .map(kbps -> kbps == 0 ? 0 : remainingShare * kbps / totalKbps)
+            .toArray();
+    shares[standbyId] = standbyKbps / demandKbps[ownerId];
+    shares[ownerId] = Math.max(0, 1 - Arrays.stream(shares).sum());
     return shares;
   }
 

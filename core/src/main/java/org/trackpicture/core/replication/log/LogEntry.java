@@ -11,7 +11,7 @@ import org.trackpicture.core.wire.MalformedDataException;
  * @param versionFloor the shard's version floor at {@code end}
  * @param digest that of the live tracks at {@code end}, or {@link #NO_DIGEST}. After an entry with
  *     a digest, the codec restarts from those tracks alone.
- * @param isForwarded whether a forwarder sends it to every follower, so that sources omit it
+ * @param isForwarded whether one post sends it to every follower, so that sources omit it
  * @param frame a frame of the epoch's encoder, or empty
  */
 @SuppressWarnings("ArrayRecordComponent")

@@ -12,6 +12,7 @@ import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.MalformedDataException;
@@ -43,7 +44,7 @@ final class LogFollower {
       ClusterSettings settings,
       Links links,
       ClusterView view,
-      LogFactory factory,
+      SourceMonitor sourceMonitor,
       Replica replica,
       List<ReplicatedLog> logs,
       ApplyQueue applyQueue,
@@ -58,7 +59,11 @@ final class LogFollower {
     this.replica = replica;
     this.logs = logs;
     followers =
-        logs.stream().map(log -> factory.createShardFollower(log, candidateOffset)).toList();
+        logs.stream()
+            .map(
+                log ->
+                    new ShardFollower(counters, links, view, sourceMonitor, log, candidateOffset))
+            .toList();
   }
 
   void onRecords(int peerId, ByteReader reader) {
@@ -68,8 +73,7 @@ final class LogFollower {
           @Override
           public void onEntry(int shard, LogEntry entry) {
             if (!logs.get(shard).getStore().addEntry(entry, nowMillis)
-                && entry.isForwarded()
-                && !logs.get(shard).hasLocalMember()) {
+                && followers.get(shard).hasFetched(entry)) {
               fetchSchedule.onDuplicate();
             }
             applyQueue.addLog(logs.get(shard));
@@ -86,6 +90,9 @@ final class LogFollower {
 
           @Override
           public void onNotice(int shard, int standbyIndex, LogPosition position, long asOfMillis) {
+            if (standbyIndex == 0) {
+              followers.get(shard).onEntriesSent(position);
+            }
             logs.get(shard).getStore().addNotice(standbyIndex, position);
             addClaim(shard, position, asOfMillis);
           }
@@ -172,7 +179,14 @@ final class LogFollower {
           areManyLate && (areManySilent || !follower.getSources().isPathSilent()),
           nowMillis);
     }
-    if (fetchSchedule.isSearchDue(nowMillis)) {
+    boolean hasSilentSender =
+        formatsByPeer.keySet().stream()
+            .anyMatch(
+                peerId ->
+                    links.isSilent(peerId)
+                        && nowMillis - links.getLastHeardMillis(peerId)
+                            < SourceMonitor.SOURCE_TRIAL_MILLIS);
+    if (fetchSchedule.isSearchDue(hasSilentSender, nowMillis)) {
       fetchSchedule.onSearch(getMaxRoundTripMillis(), nowMillis);
       followers.forEach(follower -> follower.fetchLateEntries(nowMillis));
     }

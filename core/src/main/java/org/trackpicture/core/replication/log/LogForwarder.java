@@ -1,18 +1,20 @@
 package org.trackpicture.core.replication.log;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.Links;
 
-/** Sends entries to every follower without a subscription: for an owner, or as that owner. */
+/** Sends entries and notices to every follower outside their group, without a subscription. */
 final class LogForwarder {
-  private final Counters counters;
+  private final Clock clock;
   private final Links links;
   private final ClusterView view;
   private final LogServer server;
@@ -23,14 +25,14 @@ final class LogForwarder {
   private final LogPosition[] announcedCommits;
 
   LogForwarder(
-      Counters counters,
+      Clock clock,
       ClusterSettings settings,
       Links links,
       ClusterView view,
       LogServer server,
       LogRates rates,
       IntSupplier relayPredictor) {
-    this.counters = counters;
+    this.clock = clock;
     this.links = links;
     this.server = server;
     this.rates = rates;
@@ -40,25 +42,25 @@ final class LogForwarder {
     Arrays.fill(announcedCommits, LogPosition.NONE);
   }
 
-  /** Sends {@code message} to the followers, and to the standby, which may soon be one. */
-  void forwardEntries(int ownerId, LogMessage.Forward message) {
-    forEachFollower(ownerId, session -> session.forwardEntries(message));
-    counters.getCounter("picture_entries_forwarded").add(message.entries().size());
+  void forwardEntries(LogMessage.Forward message) {
+    long nowMillis = clock.getMonotonicMillis();
+    forEachFollower(
+        view.getGrant(message.shard()), session -> session.forwardEntries(message, nowMillis));
   }
 
   /** Sends the notice of this post, the second standby of {@code grant}, to the followers. */
   void forwardNotice(Grant grant, LogPosition position) {
     if (!view.isRadio(view.getLocalPostId())) {
-      forEachFollower(
-          grant.owner().postId(), session -> session.forwardNotice(grant.shard(), position));
+      forEachFollower(grant, session -> session.forwardNotice(grant.shard(), position));
     }
   }
 
-  private void forEachFollower(int ownerId, Consumer<FollowerSession> action) {
+  private void forEachFollower(@Nullable Grant grant, Consumer<FollowerSession> action) {
+    List<Integer> memberIds = grant == null ? List.of() : grant.getMemberIds();
 
     for (int peerId = 0; peerId < view.getRoster().posts().size(); peerId++) {
       if (peerId != view.getLocalPostId()
-          && peerId != ownerId
+          && !memberIds.contains(peerId)
           && view.getRoster().isMember(peerId)
           && rates.followsLogs(peerId)
           && links.isHeard(peerId)
@@ -94,7 +96,7 @@ final class LogForwarder {
                 .filter(entry -> !entry.isForwarded() && entry.end().isAfter(announced))
                 .toList());
     if (!view.isRadio(localId)) {
-      forwardEntries(localId, message);
+      forwardEntries(message);
       return;
     }
     // A radio's uplink cannot carry a copy per post without delaying the vote.

@@ -29,15 +29,15 @@ sealed interface LogMessage extends PictureMessage.OfShard {
    * Starts or restarts a subscription.
    *
    * @param baseIndex the follower's watermark, from which a snapshot can be a difference
-   * @param ownedEpoch the epoch whose entries the follower holds as a member, or 0
+   * @param lacksEntries whether the follower probably gets no entries from the owner
    */
-  record Subscribe(int shard, LogPosition position, @Signed long baseIndex, int ownedEpoch)
+  record Subscribe(int shard, LogPosition position, @Signed long baseIndex, boolean lacksEntries)
       implements LogMessage {}
 
   record Unsubscribe(int shard) implements LogMessage {}
 
-  /** Requests the entries of {@code range} that the subscription omits. */
-  record Fetch(int shard, EntryStore.Range range) implements LogMessage {}
+  /** Requests the entries of {@code range}, or else a snapshot from {@code baseIndex}. */
+  record Fetch(int shard, EntryStore.Range range, @Signed long baseIndex) implements LogMessage {}
 
   /** Asks a forwarder to send {@code entries} and {@code commit}, if any, to every follower. */
   record Forward(int shard, LogPosition commit, List<LogEntry> entries) implements LogMessage {}

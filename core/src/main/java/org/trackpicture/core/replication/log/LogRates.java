@@ -1,7 +1,7 @@
 package org.trackpicture.core.replication.log;
 
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.TimeBase;
@@ -14,16 +14,13 @@ import org.trackpicture.core.track.Generations;
 final class LogRates {
   private static final long SAMPLE_INTERVAL_MILLIS = 500;
 
-  /** A post that has stopped following resumes once the logs fit this share of its link. */
-  private static final double RESUMPTION_LINK_SHARE = 0.8;
-
-  /** The usual size of an update. A measured one would mistake a first load for a lasting rate. */
-  private static final int BITS_PER_UPDATE = 20;
+  /** The logs fit a link up to this share of it. */
+  private static final double MAX_LINK_SHARE = 0.8;
 
   private static final double MIN_UPDATES_PER_MILLISECOND = 0.001;
 
   /** The logs are tried again after this time, since their updates may have become smaller. */
-  private static final long MEASURED_SIZE_RETENTION_MILLIS = 600_000;
+  private static final long RETRY_INTERVAL_MILLIS = 600_000;
 
   /** Entries at this share fill a link, with their headers, duplicates and other traffic. */
   private static final double FULL_LINK_SHARE = 0.6;
@@ -62,13 +59,11 @@ final class LogRates {
   private final ClusterView view;
   private final List<ReplicatedLog> logs;
   private final List<ShardRate> rates;
-  private IntPredicate isStreamSubscriber = peerId -> false;
   private long sampleMillis;
 
-  private double totalKbps;
   private boolean isOverloaded;
 
-  /** The bits per update at the start of the overload. */
+  /** The link rate that each update per millisecond needed at the start of the overload. */
   private double overloadBitsPerUpdate;
 
   private long overloadStartMillis;
@@ -80,28 +75,24 @@ final class LogRates {
     rates = Stream.generate(ShardRate::new).limit(logs.size()).toList();
   }
 
-  void setStreamSubscribers(IntPredicate isStreamSubscriber) {
-    this.isStreamSubscriber = isStreamSubscriber;
-  }
-
   /** Returns the rate at which this post receives or writes the entries of {@code shard}. */
   double getKbps(int shard) {
     return rates.get(shard).kbps;
   }
 
-  /**
-   * Returns whether {@code postId} follows the logs, and not a compacted stream. For a peer it is
-   * an estimate.
-   */
+  /** Returns whether {@code postId} follows the logs, and not a compacted stream. */
   boolean followsLogs(int postId) {
     return !view.isRadio(postId)
-        && (postId == view.getLocalPostId()
-            ? !isOverloaded
-            : totalKbps <= view.getLinkKbps(postId) && !isStreamSubscriber.test(postId));
+        && !(postId == view.getLocalPostId() ? isOverloaded : view.takesStreams(postId));
   }
 
-  /** Takes a sample and returns true, if one is due. */
-  boolean trySample(long nowMillis) {
+  /**
+   * Takes a sample and returns true, if one is due.
+   *
+   * @param lacksProcessor whether received entries wait to be applied. A stream would then take
+   *     several times the processor time of the logs, and the post would never catch up.
+   */
+  boolean trySample(boolean lacksProcessor, long nowMillis) {
     long elapsedMillis = nowMillis - sampleMillis;
     if (elapsedMillis < SAMPLE_INTERVAL_MILLIS) {
       return false;
@@ -109,38 +100,39 @@ final class LogRates {
     sampleMillis = nowMillis;
     logs.forEach(log -> sampleEntries(rates.get(log.getShard()), log.getStore(), elapsedMillis));
     logs.forEach(log -> sampleWatermark(rates.get(log.getShard()), log.getShardReplica()));
-    double updatesPerMillisecond =
-        rates.stream().mapToDouble(rate -> rate.updatesPerMillisecond).sum();
-    totalKbps = updatesPerMillisecond * BITS_PER_UPDATE;
+    double updatesPerMillisecond = sumRates(rate -> rate.updatesPerMillisecond);
     int linkKbps = view.getLinkKbps(view.getLocalPostId());
+    double fullKbps = (hasNarrowLink(linkKbps) ? FULL_LINK_SHARE : MAX_LINK_SHARE) * linkKbps;
     boolean isFallingBehind =
-        sampleLagGrowth(linkKbps, elapsedMillis, nowMillis)
-            || rates.stream().mapToDouble(rate -> rate.lastingKbps).sum()
-                > RESUMPTION_LINK_SHARE * linkKbps;
+        sampleLagGrowth(fullKbps, elapsedMillis, nowMillis)
+            || sumRates(rate -> rate.lastingKbps) > fullKbps;
     if (isOverloaded) {
-      boolean isRecent = nowMillis - overloadStartMillis < MEASURED_SIZE_RETENTION_MILLIS;
-      double bitsPerUpdate = isRecent ? overloadBitsPerUpdate : BITS_PER_UPDATE;
-      // The rate of a shard that is behind is not known.
+      // The rate of a shard that is behind is not known, and the change itself lowers it at first.
+      long overloadMillis = nowMillis - overloadStartMillis;
       isOverloaded =
-          (isRecent && isBehind(TimeBase.LAG_BOUND_MILLIS, nowMillis))
-              || updatesPerMillisecond * bitsPerUpdate > RESUMPTION_LINK_SHARE * linkKbps;
-    } else if (isFallingBehind || isBehind(EntryStore.RETENTION_MILLIS, nowMillis)) {
-      double writtenKbps = rates.stream().mapToDouble(rate -> rate.writtenKbps).sum();
-      isOverloaded =
-          isFallingBehind || totalKbps > linkKbps || writtenKbps > RESUMPTION_LINK_SHARE * linkKbps;
+          overloadMillis < RETRY_INTERVAL_MILLIS
+              && (overloadMillis < EntryStore.RETENTION_MILLIS
+                  || isBehind(nowMillis)
+                  || updatesPerMillisecond * overloadBitsPerUpdate > FULL_LINK_SHARE * linkKbps);
+    } else if (isFallingBehind && !lacksProcessor && !view.isRadio(view.getLocalPostId())) {
+      isOverloaded = true;
       overloadBitsPerUpdate =
-          Math.max(totalKbps, Math.max(writtenKbps, linkKbps))
+          Math.max(sumRates(rate -> rate.writtenKbps), linkKbps)
               / Math.max(MIN_UPDATES_PER_MILLISECOND, updatesPerMillisecond);
       overloadStartMillis = nowMillis;
     }
     return true;
   }
 
+  private double sumRates(ToDoubleFunction<ShardRate> value) {
+    return rates.stream().mapToDouble(value).sum();
+  }
+
   /**
    * Returns whether a late shard keeps falling behind while entries fill the link. Its as-of time
    * can stand still, so that {@code writtenKbps} is never measured.
    */
-  private boolean sampleLagGrowth(int linkKbps, long elapsedMillis, long nowMillis) {
+  private boolean sampleLagGrowth(double fullKbps, long elapsedMillis, long nowMillis) {
     boolean hasGrowingBacklog = false;
     int lateCount = 0;
     for (ReplicatedLog log : logs) {
@@ -153,14 +145,21 @@ final class LogRates {
       rate.meanLagMillis += (lagMillis - rate.meanLagMillis) / 4;
     }
     // The entries that a second standby gets from owners can displace even the commits.
-    boolean isGrowing =
-        !view.isRadio(view.getLocalPostId())
-            && (hasGrowingBacklog || 2 * lateCount > logs.size())
-            && rates.stream().mapToDouble(rate -> rate.kbps).sum() > FULL_LINK_SHARE * linkKbps;
-    lagGrowthMillis = isGrowing ? lagGrowthMillis + elapsedMillis : 0;
     // After a burst, kbps stays high for seconds while only a shard's source is still behind.
-    return lagGrowthMillis >= MAX_LAG_GROWTH_MILLIS
-        && rates.stream().mapToDouble(rate -> rate.recentKbps).sum() > FULL_LINK_SHARE * linkKbps;
+    boolean isGrowing =
+        (hasGrowingBacklog || 2 * lateCount > logs.size())
+            && sumRates(rate -> rate.kbps) > fullKbps;
+    lagGrowthMillis = isGrowing ? lagGrowthMillis + elapsedMillis : 0;
+    return lagGrowthMillis >= MAX_LAG_GROWTH_MILLIS && sumRates(rate -> rate.recentKbps) > fullKbps;
+  }
+
+  /**
+   * Returns whether any post has a much faster link. Otherwise all would change to streams
+   * together, which no post has the processor time to encode, so the owners refuse reports instead.
+   */
+  private boolean hasNarrowLink(int linkKbps) {
+    return view.getRoster().posts().stream()
+        .anyMatch(post -> FULL_LINK_SHARE * view.getLinkKbps(post.id()) > linkKbps);
   }
 
   private void sampleEntries(ShardRate rate, EntryStore store, long elapsedMillis) {
@@ -201,8 +200,9 @@ final class LogRates {
     }
   }
 
-  private boolean isBehind(long lagMillis, long nowMillis) {
+  private boolean isBehind(long nowMillis) {
     return logs.stream()
-        .anyMatch(log -> nowMillis - log.getShardReplica().getAsOfMillis() > lagMillis);
+        .anyMatch(
+            log -> nowMillis - log.getShardReplica().getAsOfMillis() > TimeBase.LAG_BOUND_MILLIS);
   }
 }

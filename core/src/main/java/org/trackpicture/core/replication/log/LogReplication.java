@@ -2,23 +2,26 @@ package org.trackpicture.core.replication.log;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Workers;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.PictureMessage;
+import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.wire.ByteReader;
 
 /**
- * Replicates one encoded log per shard among the posts with fast links. Any post serves the entries
- * that it holds, and applies an entry only once it knows that the entry is saved.
+ * Replicates one encoded log per shard among the posts with fast links. The owner sends each entry
+ * to all of them while the standbys sync it. Any post serves the entries that it holds, and applies
+ * an entry only once it knows that the entry is saved.
  */
 public final class LogReplication {
   private final Clock clock;
@@ -33,17 +36,20 @@ public final class LogReplication {
   private final ForwarderSelector forwarderSelector;
   private final LogForwarder forwarder;
   private final ReplicaAudit audit;
+  private boolean isCongested;
 
   /**
    * {@code relayPredictor} names the post that forwards for this one while it is a radio, or -1.
    */
   public LogReplication(
       Clock clock,
+      Background background,
+      RandomGenerator random,
       Counters counters,
+      ClusterSettings settings,
       Links links,
       ClusterView view,
-      LogFactory factory,
-      RandomGenerator random,
+      SourceMonitor sourceMonitor,
       Replica replica,
       IntSupplier relayPredictor) {
     this.clock = clock;
@@ -52,30 +58,45 @@ public final class LogReplication {
     this.view = view;
     logs =
         IntStream.range(0, replica.getShardCount())
-            .mapToObj(shard -> factory.createReplicatedLog(shard))
+            .mapToObj(shard -> new ReplicatedLog(clock, counters, settings, view, replica, shard))
             .toList();
-    follower = factory.createLogFollower(logs, applyQueue, random.nextInt(1 << 16));
-    server = factory.createLogServer();
+    follower =
+        new LogFollower(
+            clock,
+            background,
+            counters,
+            settings,
+            links,
+            view,
+            sourceMonitor,
+            replica,
+            logs,
+            applyQueue,
+            random.nextInt(1 << 16));
+    server =
+        new LogServer(
+            clock,
+            peerId ->
+                new FollowerSession(clock, counters, settings, links, view, background, peerId));
     rates = new LogRates(view, logs);
-    forwarderSelector = factory.createForwarderSelector(rates);
-    forwarder = factory.createLogForwarder(server, rates, relayPredictor);
-    audit = factory.createReplicaAudit(logs);
+    forwarderSelector = new ForwarderSelector(settings, links, view, rates);
+    forwarder = new LogForwarder(clock, settings, links, view, server, rates, relayPredictor);
+    audit = new ReplicaAudit(counters, replica, logs);
   }
 
   /**
-   * Keeps the new {@code entries} of the owner of {@code grant}, and passes some to forwarders.
-   * That needs no sync, since no post shows them before their commit. Returns them for the standby.
+   * Keeps the new {@code entries} of the owner of {@code grant}, and sends them to the followers,
+   * or to a forwarder. That needs no sync, since no post shows them before their commit. Returns
+   * them for the standbys.
    */
   public List<LogEntry> appendEntries(Grant grant, List<LogEntry> entries) {
     List<LogEntry> markedEntries = new ArrayList<>(entries.size());
     for (LogEntry entry : entries) {
-      int senderId = forwarderSelector.selectSender(grant, entry.getByteCount());
-      LogEntry marked = senderId == grant.standby().postId() ? entry : entry.markForwarded();
-      if (marked.isForwarded()) {
-        links.sendMessage(
-            senderId, new LogMessage.Forward(grant.shard(), LogPosition.NONE, List.of(marked)));
-      }
-      markedEntries.add(marked);
+      int standbyId = grant.standby().postId();
+      int senderId =
+          isFollowing() ? forwarderSelector.selectSender(grant, entry.getByteCount()) : standbyId;
+      markedEntries.add(
+          senderId == standbyId ? entry : forwardEntry(grant.shard(), entry, senderId));
       counters
           .getCounter("picture_states_encoded")
           .add(entry.end().index() - entry.previous().index());
@@ -84,9 +105,32 @@ public final class LogReplication {
     return markedEntries;
   }
 
-  /** Keeps {@code entries}, which need not be saved. */
+  private LogEntry forwardEntry(int shard, LogEntry entry, int senderId) {
+    LogEntry marked = entry.markForwarded();
+    LogMessage.Forward message = new LogMessage.Forward(shard, LogPosition.NONE, List.of(marked));
+    if (senderId == view.getLocalPostId()) {
+      forwarder.forwardEntries(message);
+    } else {
+      links.sendMessage(senderId, message);
+    }
+    return marked;
+  }
+
+  /**
+   * Keeps {@code entries}, which need not be saved. The first standby sends the followers those
+   * that the owner could not, for example as a radio.
+   */
   public void addEntries(int shard, List<LogEntry> entries) {
-    entries.forEach(logs.get(shard)::addEntry);
+    Grant grant = view.getGrant(shard);
+    int localId = view.getLocalPostId();
+    boolean isSender = grant != null && grant.standby().postId() == localId && isFollowing();
+    for (LogEntry entry : entries) {
+      logs.get(shard)
+          .getStore()
+          .addEntry(
+              isSender && !entry.isForwarded() ? forwardEntry(shard, entry, localId) : entry,
+              clock.getMonotonicMillis());
+    }
   }
 
   /** Returns the entries up to {@code end} that the first standby of {@code grant} must serve. */
@@ -137,6 +181,11 @@ public final class LogReplication {
     return rates.followsLogs(postId);
   }
 
+  /** Returns whether this post's entries queue for so long that it must refuse new reports. */
+  public boolean isCongested() {
+    return isCongested;
+  }
+
   /** Records that {@code position} is saved, and returns whether the log has reached it. */
   public boolean commitEntries(int shard, LogPosition position) {
     ReplicatedLog log = logs.get(shard);
@@ -166,17 +215,18 @@ public final class LogReplication {
     LogMessage message = LogMessage.TABLE.readMessage(type, reader, logs.size());
     ReplicatedLog log = logs.get(message.shard());
     if (message instanceof LogMessage.Forward forward) {
-      forwarder.forwardEntries(peerId, forward);
+      forwarder.forwardEntries(forward);
+      counters.getCounter("picture_entries_forwarded").add(forward.entries().size());
       addEntries(forward.shard(), forward.entries());
       log.getStore().markSaved(forward.commit());
       applyQueue.addLog(log);
     } else if (message instanceof LogMessage.Subscribe subscribe) {
-      server.openSession(peerId).addSubscription(log, subscribe);
+      server.openSession(peerId).addSubscription(log, subscribe, clock.getMonotonicMillis());
     } else if (message instanceof LogMessage.Fetch fetch) {
       server
           .openSession(peerId)
           .findProgress(fetch.shard())
-          .ifPresent(progress -> progress.addFetch(fetch.range()));
+          .ifPresent(progress -> progress.addFetch(fetch));
     } else if (message instanceof LogMessage.SnapshotHeader header) {
       follower.onSnapshotHeader(peerId, header);
     } else if (message instanceof LogMessage.SnapshotStates part) {
@@ -196,11 +246,6 @@ public final class LogReplication {
     follower.onSessionReset(peerId);
   }
 
-  /** {@code isStreamSubscriber} accepts the peers that take a compacted stream from this post. */
-  public void setStreamSubscribers(IntPredicate isStreamSubscriber) {
-    rates.setStreamSubscribers(isStreamSubscriber);
-  }
-
   public void setWorkers(Workers workers) {
     applyQueue.setWorkers(workers);
   }
@@ -212,12 +257,13 @@ public final class LogReplication {
 
   /** Follows changes of grants, reachability and rates. */
   public void runDueTasks(long nowMillis) {
-    if (rates.trySample(nowMillis)) {
+    if (rates.trySample(!applyQueue.isEmpty(), nowMillis)) {
       forwarderSelector.updateLoads();
       server.retainEntries(peerId -> links.isHeard(peerId) && rates.followsLogs(peerId), nowMillis);
       logs.forEach(log -> log.discardOldEntries(nowMillis));
     }
     server.removeSessions(peerId -> !view.getRoster().isMember(peerId));
+    isCongested = server.isCongested();
     follower.runDueTasks(isFollowing(), nowMillis);
     logs.forEach(forwarder::announceTail);
     audit.runDueTasks(nowMillis);

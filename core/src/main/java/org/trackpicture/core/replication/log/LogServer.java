@@ -3,6 +3,7 @@ package org.trackpicture.core.replication.log;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.BatchingPolicy;
@@ -10,21 +11,21 @@ import org.trackpicture.core.link.BatchingPolicy;
 /** Serves this post's copies of the logs. It needs no role in a shard for that. */
 final class LogServer {
   private final Clock clock;
-  private final LogFactory factory;
+  private final IntFunction<FollowerSession> sessionFactory;
   private final Map<Integer, FollowerSession> sessionsByPeer = new HashMap<>();
 
   /** The same sessions, in the order of their next turn. */
   private final ArrayDeque<FollowerSession> sessions = new ArrayDeque<>();
 
-  LogServer(Clock clock, LogFactory factory) {
+  LogServer(Clock clock, IntFunction<FollowerSession> sessionFactory) {
     this.clock = clock;
-    this.factory = factory;
+    this.sessionFactory = sessionFactory;
   }
 
   FollowerSession openSession(int peerId) {
     FollowerSession session = sessionsByPeer.get(peerId);
     if (session == null) {
-      session = factory.createFollowerSession(peerId);
+      session = sessionFactory.apply(peerId);
       sessionsByPeer.put(peerId, session);
       sessions.add(session);
     }
@@ -44,6 +45,16 @@ final class LogServer {
         session.retainEntries(nowMillis);
       }
     }
+  }
+
+  /**
+   * Returns whether forwarded entries have long waited for most peers. More of them would make
+   * every post's picture late.
+   */
+  boolean isCongested() {
+    long nowMillis = clock.getMonotonicMillis();
+    long lateCount = sessions.stream().filter(session -> session.hasBacklog(nowMillis)).count();
+    return lateCount > 1 && 2 * lateCount > sessions.size();
   }
 
   void sendDueMessages(long nowMillis) {

@@ -150,7 +150,7 @@ final class LogSources {
         && !links.isSilent(postId);
   }
 
-  private boolean isPeer(int postId) {
+  boolean isPeer(int postId) {
     return postId != view.getLocalPostId() && view.getRoster().isMember(postId);
   }
 }

@@ -119,21 +119,12 @@ final class ReplicatedLog {
         : Math.min(asOfMillis, held.getAsOfMillis());
   }
 
-  void addEntry(LogEntry entry) {
-    store.addEntry(entry, clock.getMonotonicMillis());
-  }
-
   void discardOldEntries(long nowMillis) {
     ShardReplica held = getShardReplica();
     int liveTrackCount = held.getEntries().size() - held.getTombstoneCount();
     store.retainAfter(position, nowMillis);
-    boolean hasBacklog = store.findSavedSuccessor(position) != null;
     store.discardOldEntries(
         SNAPSHOT_BASE_BYTES + (long) SNAPSHOT_BYTES_PER_TRACK * liveTrackCount, nowMillis);
-    if (hasBacklog && store.findSavedSuccessor(position) == null) {
-      // A source ignores a fetch of entries that it has already sent.
-      hasFailed = true;
-    }
   }
 
   /** Advances the as-of time to {@code clusterMillis} once the log has reached {@code saved}. */
@@ -199,15 +190,9 @@ final class ReplicatedLog {
   boolean isFedByLocalMember() {
     Grant grant = view.getGrant(shard);
     return grant != null
-        && hasLocalMember()
+        && grant.getMemberIds().contains(view.getLocalPostId())
         && grant.standby().postId() != view.getLocalPostId()
         && getShardReplica().getPublishingEpoch() == 0;
-  }
-
-  /** A member gets each entry from the owner, also one that a forwarder sends. */
-  boolean hasLocalMember() {
-    Grant grant = view.getGrant(shard);
-    return grant != null && grant.getMemberIds().contains(view.getLocalPostId());
   }
 
   /** Applies all saved entries that continue the log. */
@@ -271,7 +256,7 @@ final class ReplicatedLog {
     }
   }
 
-  /** Returns whether the log has lost its position or its next entry since the last call. */
+  /** Returns whether the log has lost its position since the last call. */
   boolean takeFailure() {
     boolean hadFailed = hasFailed;
     hasFailed = false;

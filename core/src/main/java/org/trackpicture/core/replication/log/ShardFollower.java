@@ -12,7 +12,8 @@ import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.SourceMonitor;
 
 /**
- * Keeps one shard subscribed at its {@link LogSources}, and requests what no forwarder delivers.
+ * Keeps one shard subscribed at its {@link LogSources}, and requests the entries that do not
+ * arrive.
  */
 final class ShardFollower {
 
@@ -24,8 +25,8 @@ final class ShardFollower {
   private final SourceMonitor sourceMonitor;
   private final ReplicatedLog log;
   private final LogSources sources;
-  private int ownedEpoch;
 
+  private boolean lacksEntries;
   private LogPosition checkedPosition = LogPosition.NONE;
 
   /** The commits at the last searches for gaps. Entries up to the first one are late. */
@@ -33,6 +34,7 @@ final class ShardFollower {
       new ArrayDeque<>(Collections.nCopies(FetchSchedule.SEARCHES_PER_WAIT, LogPosition.NONE));
 
   private LogPosition fetchedPosition = LogPosition.NONE;
+  private LogPosition lastGapEnd = LogPosition.NONE;
   private LogPosition sentPosition = LogPosition.NONE;
   private long refetchMillis;
 
@@ -56,6 +58,10 @@ final class ShardFollower {
     sentPosition = LogPosition.getLater(sentPosition, position);
   }
 
+  boolean hasFetched(LogEntry entry) {
+    return !entry.end().isAfter(lastGapEnd);
+  }
+
   LogSources getSources() {
     return sources;
   }
@@ -65,22 +71,17 @@ final class ShardFollower {
       @Nullable Grant grant, boolean isSubstituteBusy, boolean isOverloaded, long nowMillis) {
     int oldPrimaryId = sources.getPrimaryId();
     int oldSubstituteId = sources.getSubstituteId();
-    int oldOwnedEpoch = ownedEpoch;
     if (grant == null) {
       sources.clearSources();
     } else {
+      int ownerId = grant.owner().postId();
+      // A replaced first standby has had no source, and the owner may not reach it.
+      lacksEntries =
+          (oldPrimaryId == NONE && oldSubstituteId == NONE)
+              || (sources.isPeer(ownerId) && !view.isRadio(ownerId) && links.isSilent(ownerId));
       sources.selectSources(grant, isSubstituteBusy, isOverloaded, nowMillis);
-      // The owner has written the entries, and the second standby gets them from the owner.
-      boolean holdsEntries =
-          grant.getMembers().stream()
-              .anyMatch(
-                  member ->
-                      member.postId() == view.getLocalPostId()
-                          && !member.equals(grant.standby())
-                          && view.isAlive(member));
-      ownedEpoch = holdsEntries ? grant.epoch() : 0;
     }
-    boolean restarts = log.takeFailure() || ownedEpoch != oldOwnedEpoch;
+    boolean restarts = log.takeFailure();
     if (!log.getPosition().equals(checkedPosition)) {
       checkedPosition = log.getPosition();
       refetchMillis = nowMillis + SourceMonitor.SOURCE_TRIAL_MILLIS;
@@ -121,7 +122,7 @@ final class ShardFollower {
       // A replica that a stream has taken past the log needs a snapshot, not the entries between.
       LogPosition position = log.isAtWatermark() ? log.getPosition() : LogPosition.NONE;
       sendToMember(
-          peerId, new LogMessage.Subscribe(log.getShard(), position, baseIndex, ownedEpoch));
+          peerId, new LogMessage.Subscribe(log.getShard(), position, baseIndex, lacksEntries));
     }
   }
 
@@ -138,13 +139,18 @@ final class ShardFollower {
       for (EntryStore.Range gap :
           log.getStore().findGaps(new EntryStore.Range(start, duePosition))) {
         counters.incrementCounter("picture_fetches");
+        lastGapEnd = gap.end();
         getSourceIds().stream()
             .filter(links::isHeard)
-            .forEach(peerId -> sendToMember(peerId, new LogMessage.Fetch(log.getShard(), gap)));
+            .forEach(
+                peerId ->
+                    sendToMember(
+                        peerId, new LogMessage.Fetch(log.getShard(), gap, log.getBaseIndex())));
       }
       fetchedPosition = duePosition;
     }
-    recentCommits.add(sentPosition);
+    LogPosition commit = log.getStore().getCommit();
+    recentCommits.add(sentPosition.isAfter(commit) ? commit : sentPosition);
   }
 
   private List<Integer> getSourceIds() {

@@ -93,10 +93,6 @@ public final class CompactedStreams {
     subscriber.setWatchedFilters(filters);
   }
 
-  public boolean hasSubscriber(int peerId) {
-    return publisher.hasSubscriber(peerId);
-  }
-
   public int getRelayId() {
     return subscriber.getRelaySelector().getRelayId();
   }

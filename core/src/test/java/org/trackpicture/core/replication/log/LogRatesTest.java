@@ -20,6 +20,7 @@ class LogRatesTest {
       new ReplicatedLog(cluster, follower.counters, cluster.settings, follower, replica, 0);
   private final LogRates rates = new LogRates(follower, List.of(log));
   private long entryIndex = 1;
+  private boolean lacksProcessor;
 
   @BeforeEach
   void markShardCurrent() {
@@ -41,10 +42,19 @@ class LogRatesTest {
     assertThat(rates.followsLogs(follower.id)).isTrue();
   }
 
+  @Test
+  void followerThatLacksProcessorTimeKeepsTheLogs() {
+    lacksProcessor = true;
+
+    receiveEntries(0.9, 20_000);
+
+    assertThat(rates.followsLogs(follower.id)).isTrue();
+  }
+
   private void receiveEntries(double linkShare, int durationMillis) {
     byte[] frame = new byte[(int) (linkShare * follower.linkKbps * SAMPLE_MILLIS / Byte.SIZE)];
     for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += SAMPLE_MILLIS) {
-      rates.trySample(cluster.nowMillis);
+      rates.trySample(lacksProcessor, cluster.nowMillis);
       LogPosition previous = new LogPosition(1, entryIndex);
       LogPosition end = new LogPosition(1, ++entryIndex);
       log.getStore().addEntry(new LogEntry(previous, end, 0, 0, false, frame), cluster.nowMillis);

@@ -45,15 +45,16 @@ class LogReplicationTest {
     cluster.runFor(3_000);
   }
 
-  /** Sequences an update while the standby is overdue, so that a forwarder sends it to all. */
+  /** Sequences an update that the owner sends to all, and that the standby does not save. */
   private TrackState forwardUnsavedUpdate() {
     TrackState saved = cluster.saveReport("track");
     cluster.runFor(1_000);
     cluster.stalledIds.add(1);
+    long sentStateCount = cluster.getPost(0).getCount("picture_states_sent");
     TrackState unsaved = shard.sequenceUpdate("track", saved.observation(), Attributes.NONE, false);
     cluster.appendUpdates(shard, List.of(unsaved));
     cluster.runFor(1_000);
-    assertThat(sumCounts("picture_entries_forwarded")).isPositive();
+    assertThat(cluster.getPost(0).getCount("picture_states_sent")).isEqualTo(sentStateCount + 4);
     assertThat(cluster.posts).map(post -> post.shownById.get("track")).containsOnly(saved);
     return saved;
   }
@@ -124,12 +125,13 @@ class LogReplicationTest {
   }
 
   @Test
-  void entryOfALostForwarderIsFetched() {
-    cluster.runFor(1_000);
+  void entryThatTheOwnerFailsToDeliverIsFetched() {
+    cluster.runFor(4_000);
     TrackState state =
         shard.sequenceUpdate("track", new Observation(1, 2, 3, 4, 5, 6), Attributes.NONE, false);
-    cluster.saveEntries(
-        shard, List.of(cluster.appendUpdates(shard, List.of(state)).get(0).markForwarded()));
+    cluster.cutPaths.add(Set.of(0, follower.id));
+    cluster.saveEntries(shard, cluster.appendUpdates(shard, List.of(state)));
+    cluster.cutPaths.clear();
     cluster.saveReport("track");
 
     cluster.stopLoadAndConverge(700);
@@ -176,6 +178,25 @@ class LogReplicationTest {
     assertThat(cluster.getPost(3).dissemination.getStatus().lagMillis()).isLessThan(600);
     assertThat(follower.dissemination.getStatus().lagMillis()).isGreaterThanOrEqualTo(5_000);
     cluster.stopLoadAndConverge(5_000);
+  }
+
+  @Test
+  void ownerIsCongestedOnlyWhileItsEntriesWaitForMostFollowers() {
+    startLoad();
+    LogReplication ownerLogs = cluster.getPost(0).dissemination.getLogs();
+    follower.downlinkFreeMillis = cluster.nowMillis + 6_000.0;
+    cluster.runFor(2_500);
+    assertThat(ownerLogs.isCongested()).isFalse();
+
+    cluster
+        .posts
+        .subList(2, 5)
+        .forEach(post -> post.downlinkFreeMillis = cluster.nowMillis + 3_500.0);
+    cluster.runFor(2_500);
+    assertThat(ownerLogs.isCongested()).isTrue();
+
+    cluster.stopLoadAndConverge(5_000);
+    assertThat(ownerLogs.isCongested()).isFalse();
   }
 
   @Test

@@ -176,18 +176,18 @@ class RelayTest {
     post.senderIds.clear();
     cluster.saveReports("track", 10);
     cluster.runUntilConverged(2_000);
-    assertThat(post.senderIds).containsExactly(1);
+    assertThat(post.senderIds).containsExactly(0, 1);
   }
 
   @Test
-  void radioStandbySendsOnlyToItsRelay() {
+  void radioStandbyOfAFastOwnerSendsNoEntries() {
     cluster.shards.forEach(shard -> cluster.assignPair(shard.shard, 0, radio.id));
     cluster.runFor(2_000);
 
     cluster.saveReports("track", 100);
 
     cluster.runUntilConverged(2_000);
-    assertThat(radio.getCount("picture_states_sent")).isEqualTo(100);
+    assertThat(radio.getCount("picture_states_sent")).isZero();
   }
 
   @Test
