@@ -20,7 +20,7 @@ import org.trackpicture.core.track.TrackState;
 import org.trackpicture.lab.load.LoadReport;
 
 /** Turns reports into updates as a shard's owner does, without a cluster. */
-final class UpdateSequencer {
+public final class UpdateSequencer {
   static final long START_MILLIS = 1_800_000_000_000L;
 
   private final Precision precision;
@@ -29,7 +29,7 @@ final class UpdateSequencer {
   private final AccuracyHysteresis hysteresis;
   private final Map<String, TrackState> stateById = new HashMap<>();
 
-  UpdateSequencer(Precision precision) {
+  public UpdateSequencer(Precision precision) {
     this.precision = precision;
     settings =
         new ClusterSettings(precision, new ShardMap(List.of(), 1, 1), 1_800_000, Integer.MAX_VALUE);
@@ -38,7 +38,7 @@ final class UpdateSequencer {
   }
 
   /** Returns the update for {@code report}, or null if the report is superseded. */
-  @Nullable TrackState sequenceReport(LoadReport report, int epoch, int ownerId) {
+  public @Nullable TrackState sequenceReport(LoadReport report, int epoch, int ownerId) {
     Request.Report request = report.toRequest(precision, START_MILLIS);
     Observation observation = request.observation();
     TrackState previous = stateById.get(report.trackId());

@@ -95,7 +95,7 @@ final class ScenarioCluster {
         CHECKPOINT_INTERVAL_MILLIS, () -> requestCheckpoints(cluster));
   }
 
-  private static RosterPost createRosterPost(LabSpec lab, int postId, LinkClass link) {
+  static RosterPost createRosterPost(LabSpec lab, int postId, LinkClass link) {
     LabPost post = lab.posts().get(postId);
     return new RosterPost(
             postId,

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.Hashes;
@@ -184,9 +185,12 @@ final class SimulatedConsoles implements Invariant {
   }
 
   private TrackFilter toTrackFilter(ConsoleFilter filter) {
+    return toTrackFilter(filter, recorder.run.lab().precision());
+  }
+
+  static TrackFilter toTrackFilter(ConsoleFilter filter, Precision precision) {
     if (filter.equals(ConsoleFilter.ALL)) return TrackFilter.ALL;
-    int factor =
-        recorder.run.lab().precision().positionUnitsPerDegree / ConsoleFilter.UNITS_PER_DEGREE;
+    int factor = precision.positionUnitsPerDegree / ConsoleFilter.UNITS_PER_DEGREE;
     return new TrackFilter(
         filter.west() * factor,
         filter.south() * factor,

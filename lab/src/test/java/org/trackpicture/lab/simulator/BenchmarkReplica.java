@@ -3,7 +3,6 @@ package org.trackpicture.lab.simulator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
@@ -24,38 +23,34 @@ import org.trackpicture.core.track.TrackState;
  * ownership.
  */
 final class BenchmarkReplica implements Clock, ClusterView, LinkListener, PictureListener {
-  static final int SOURCE_ID = 0;
-  static final int SUBSCRIBER_ID = 1;
-
+  final Counters counters = new Counters();
   final LinkLayer links;
   final Dissemination dissemination;
   private final int postId;
   private final Scheduler scheduler;
-  private final Roster roster;
+  private final ModelledCluster cluster;
   private final Consumer<TrackState> onShown;
 
   BenchmarkReplica(
       int postId,
       Scheduler scheduler,
-      Roster roster,
-      ClusterSettings settings,
+      ModelledCluster cluster,
       Network network,
       Consumer<TrackState> onShown) {
     this.postId = postId;
     this.scheduler = scheduler;
-    this.roster = roster;
+    this.cluster = cluster;
     this.onShown = onShown;
-    Counters counters = new Counters();
     SplittableRandom random = new SplittableRandom(postId);
     links =
-        new LinkLayer(this, random, network, counters, roster, postId, getLinkKbps(postId), this);
+        new LinkLayer(this, random, network, counters, cluster.roster, postId, getLinkKbps(postId), this);
     dissemination =
         new Dissemination(
             this,
             Background.INLINE,
             random,
             counters,
-            settings,
+            cluster.settings,
             this,
             links,
             this,
@@ -105,13 +100,12 @@ final class BenchmarkReplica implements Clock, ClusterView, LinkListener, Pictur
 
   @Override
   public Roster getRoster() {
-    return roster;
+    return cluster.roster;
   }
 
   @Override
   public Grant getGrant(int shard) {
-    Incarnation source = new Incarnation(SOURCE_ID, 1);
-    return new Grant(shard, 1, source, List.of(source), 0, Grant.Reason.BOOTSTRAP);
+    return cluster.getGrant(shard);
   }
 
   @Override
@@ -146,7 +140,12 @@ final class BenchmarkReplica implements Clock, ClusterView, LinkListener, Pictur
 
   @Override
   public int getLinkKbps(int peerId) {
-    return roster.getPost(peerId).linkKbps();
+    return cluster.roster.getPost(peerId).linkKbps();
+  }
+
+  @Override
+  public int getLinkDelayMillis(int peerId) {
+    return cluster.getLink(peerId).delayMillis();
   }
 
   @Override
@@ -156,12 +155,12 @@ final class BenchmarkReplica implements Clock, ClusterView, LinkListener, Pictur
 
   @Override
   public int getRelayId(int peerId) {
-    return isRadio(peerId) ? SOURCE_ID : -1;
+    return isRadio(peerId) ? cluster.relayId : -1;
   }
 
   @Override
   public List<Integer> getRelayRanking() {
-    return List.of(SOURCE_ID);
+    return List.of(cluster.relayId);
   }
 
   @Override

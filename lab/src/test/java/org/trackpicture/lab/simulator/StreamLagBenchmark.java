@@ -1,247 +1,223 @@
 package org.trackpicture.lab.simulator;
 
-import static org.trackpicture.lab.simulator.BenchmarkReplica.SOURCE_ID;
-import static org.trackpicture.lab.simulator.BenchmarkReplica.SUBSCRIBER_ID;
-
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
-import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.Channel;
-import org.trackpicture.core.replication.log.LogEntry;
-import org.trackpicture.core.replication.log.LogPosition;
-import org.trackpicture.core.replication.log.LogReplication;
-import org.trackpicture.core.replication.log.LogWriter;
-import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Precision;
-import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.lab.load.LoadMix;
-import org.trackpicture.lab.load.LoadPost;
-import org.trackpicture.lab.load.LoadReport;
-import org.trackpicture.lab.load.LoadSettings;
+import org.trackpicture.lab.agent.Workload;
 import org.trackpicture.lab.load.ReportGenerator;
+import org.trackpicture.lab.scenario.Scenario;
 
 /**
- * Measures saved-to-shown time against offered load on one stream, in simulated time. Arguments:
- * link class, precision, reports per second, and optionally the radar noise in metres. System
- * properties: {@code seed}; {@code mix}, a {@link LoadMix}; {@code watched}, the fraction of tracks
- * inside a console's filter; and {@code pause_ms}, a time for which the source sends nothing, as in
- * a change of relay.
+ * Measures the last radio of a scenario in simulated time. The radio, its relay and their links are
+ * real, and the other posts are a {@link ModelledCluster}, which loses a post with many roles.
+ * Arguments: the scenario's file and a seed. System properties: {@code duration_s} after the
+ * warm-up, and {@code other_bytes}, what the radio receives each second besides the picture.
  */
 public final class StreamLagBenchmark {
-  private static final long WARM_UP_MILLIS = 70_000;
-  private static final long FILTER_START_MILLIS = 20_000;
-  private static final long PAUSE_MILLIS = Long.getLong("pause_ms", 0);
-  private static final long DURATION_MILLIS = 60_000;
-  private static final int POLL_INTERVAL_MILLIS = 4;
+  private static final int POLL_INTERVAL_MILLIS = 5;
+  private static final long DURATION_MILLIS = 1000 * Long.getLong("duration_s", 60);
+  private static final int OTHER_BYTES_PER_SECOND = Integer.getInteger("other_bytes", 1_800);
+  private static final int UPLINK_BYTES_PER_SECOND = 6_000;
+  private static final int OTHER_INTERVAL_MILLIS = 50;
 
-  /** One hop between satellite posts, with the wait for a frame. */
-  private static final long HOP_MILLIS = 335;
+  /** The post is lost this long before the end. */
+  private static final int FAULT_WINDOW_MILLIS = 15_000;
 
-  /** What a radio receives besides the picture: results and log acknowledgements. */
-  private static final int OTHER_BYTES_PER_100_MILLIS = 90;
+  private static final int SERIES_INTERVAL_MILLIS = 3_000;
 
-  private static final class Track {
-    final ArrayDeque<Long> unshownSavedMillis = new ArrayDeque<>();
-    TrackState newest;
+  private record Update(long version, long submitMillis, long savedMillis) {}
+
+  /** The delays of the updates that were submitted in one period. */
+  private static final class Delays {
+    final Histogram fromSubmit = new Histogram(3);
+    final Histogram fromSaved = new Histogram(3);
+    final Histogram watchedFromSaved = new Histogram(3);
+
+    void addDelays(Delays other) {
+      fromSubmit.add(other.fromSubmit);
+      fromSaved.add(other.fromSaved);
+      watchedFromSaved.add(other.watchedFromSaved);
+    }
   }
 
   private final Scheduler scheduler = new Scheduler();
-  private final Map<String, Track> tracksById = new HashMap<>();
-  private final Histogram lagMillis = new Histogram(3);
-  private final BenchmarkReplica[] posts = new BenchmarkReplica[2];
-  private final List<AccessLink> downlinks = new ArrayList<>();
-  private final LinkClass linkClass;
-  private final ClusterSettings settings;
-  private final List<LogWriter> writers = new ArrayList<>();
-  private final long[] shardIndexes;
-  private final Histogram watchedLagMillis = new Histogram(3);
-  private List<TrackFilter> filters = List.of();
+  private final Map<String, ArrayDeque<Update>> unshownUpdatesById = new HashMap<>();
+  private final TreeMap<Long, Delays> delaysByStart = new TreeMap<>();
+  private final Scenario scenario;
+  private final ModelledCluster cluster;
+  private final ReportGenerator generator;
+  private final int radioId;
+  private final Map<Integer, BenchmarkReplica> postsById = new HashMap<>();
+  private final Map<Integer, AccessLink> downlinksById = new HashMap<>();
+  private final List<TrackFilter> filters;
+  private final Histogram statedLagMillis = new Histogram(3);
   private long shownStepCount;
+  private long shownUpdateCount;
 
-  private StreamLagBenchmark(LinkClass linkClass, Precision precision, LoadSettings load) {
-    this.linkClass = linkClass;
-    settings =
-        new ClusterSettings(
-            precision,
-            new ShardMap(load.posts().stream().map(LoadPost::name).toList(), 2, 32),
-            ClusterLayout.DEFAULT_EXPIRY_MILLIS,
-            100_000);
-    shardIndexes = new long[settings.shardMap().getShardCount()];
-    List<LinkClass> linkClasses = List.of(LinkClass.SATELLITE, linkClass);
-    Roster roster = ClusterLayout.of(linkClasses, settings.expiryMillis()).createRoster();
-    SplittableRandom random = new SplittableRandom(load.seed());
-    for (int postId : new int[] {SOURCE_ID, SUBSCRIBER_ID}) {
-      AccessLink uplink = new AccessLink(scheduler, random.split(), linkClasses.get(postId));
-      downlinks.add(new AccessLink(scheduler, random.split(), linkClasses.get(postId)));
-      Network network =
-          (peerId, datagram) ->
-              uplink.transmitPacket(
-                  datagram.length,
-                  () ->
-                      downlinks
-                          .get(peerId)
-                          .transmitPacket(
-                              datagram.length,
-                              () -> posts[peerId].links.onDatagram(postId, datagram)));
-      posts[postId] =
-          new BenchmarkReplica(
-              postId,
-              scheduler,
-              roster,
-              settings,
-              network,
-              postId == SUBSCRIBER_ID ? this::onShown : track -> {});
+  private StreamLagBenchmark(Scenario scenario) throws IOException {
+    this.scenario = scenario;
+    cluster = new ModelledCluster(scenario.lab(), scheduler, scenario.getSeed());
+    generator = new ReportGenerator(scenario.load());
+    radioId = scenario.lab().posts().size() - 1;
+    SplittableRandom random = new SplittableRandom(scenario.getSeed());
+    addPost(cluster.relayId, radioId, random);
+    addPost(radioId, cluster.relayId, random);
+    for (int shard = 0; shard < cluster.settings.getShardCount(); shard++) {
+      postsById.get(cluster.relayId).dissemination.installShard(shard, 1, 0, 0, List.of());
     }
-    for (int shard = 0; shard < shardIndexes.length; shard++) {
-      posts[SOURCE_ID].dissemination.installShard(shard, 1, 0, 0, List.of());
-      writers.add(new LogWriter(settings.precision(), new LogPosition(1, 0), 0, List.of()));
-    }
-  }
-
-  public static void main(String[] arguments) {
-    int reportsPerSecond = Integer.parseInt(arguments[2]);
-    long seed = Long.getLong("seed", 1);
-    LoadMix mix = LoadMix.valueOf(System.getProperty("mix", "brigade").toUpperCase(Locale.ROOT));
-    LoadSettings load =
-        mix != LoadMix.BRIGADE
-            ? LoadSettings.createField(seed, mix)
-            : LoadSettings.create(
-                    seed,
-                    LoadSettings.createBrigade(1).posts().stream()
-                        .map(post -> new LoadPost(post.name(), post.radio()))
-                        .toList(),
-                    Math.min(60_000, 3 * reportsPerSecond),
-                    reportsPerSecond)
-                .withRadarNoise(arguments.length > 3 ? Double.parseDouble(arguments[3]) : 0);
-    StreamLagBenchmark benchmark =
-        new StreamLagBenchmark(
-            LinkClass.valueOf(arguments[0].toUpperCase(Locale.ROOT)),
-            Precision.valueOf(arguments[1].toUpperCase(Locale.ROOT)),
-            load);
-    System.out.println(
-        String.join(" ", arguments) + ": " + benchmark.measureLag(new ReportGenerator(load)));
-  }
-
-  private String measureLag(ReportGenerator generator) {
-    runUntil(FILTER_START_MILLIS, generator);
-    watchSouthernTracks(Double.parseDouble(System.getProperty("watched", "0")));
-    runUntil(WARM_UP_MILLIS, generator);
-    watchedLagMillis.reset();
-    lagMillis.reset();
-    shownStepCount = 0;
-    long startBytes = downlinks.get(SUBSCRIBER_ID).getTransmittedBytes();
-    runUntil(WARM_UP_MILLIS + DURATION_MILLIS, generator);
-    long bitCount = (downlinks.get(SUBSCRIBER_ID).getTransmittedBytes() - startBytes) * Byte.SIZE;
-    return String.format(
-        Locale.ROOT,
-        "p50 %d ms, p99 %d ms, max %d ms, watched p99 %d ms, %.1f wire bits per state, compacted %.3f, %d kbit/s",
-        lagMillis.getValueAtPercentile(50),
-        lagMillis.getValueAtPercentile(99),
-        lagMillis.getMaxValue(),
-        watchedLagMillis.getValueAtPercentile(99),
-        (double) bitCount / shownStepCount,
-        1 - (double) shownStepCount / lagMillis.getTotalCount(),
-        bitCount / DURATION_MILLIS);
-  }
-
-  private void watchSouthernTracks(double fraction) {
-    int north =
-        tracksById.values().stream()
-            .mapToInt(track -> track.newest.observation().latitude())
-            .sorted()
-            .skip((long) (fraction * (tracksById.size() - 1)))
-            .findFirst()
-            .orElseThrow();
-    TrackFilter all = TrackFilter.ALL;
     filters =
-        fraction == 0
-            ? List.of()
-            : List.of(
-                new TrackFilter(
-                    all.west(),
-                    all.south(),
-                    all.east(),
-                    north,
-                    all.domainMask(),
-                    all.affiliationMask(),
-                    ""));
-    posts[SUBSCRIBER_ID].dissemination.setWatchedFilters(filters);
+        Workload.createSynthetic(scenario).planConsoles().stream()
+            .filter(plan -> plan.info().postIndex() == radioId && plan.info().priority())
+            .map(plan -> SimulatedConsoles.toTrackFilter(plan.filter(), scenario.lab().precision()))
+            .distinct()
+            .toList();
+    postsById.get(radioId).dissemination.setWatchedFilters(filters);
   }
 
-  private void runUntil(long endMillis, ReportGenerator generator) {
-    long startWallMillis = scheduler.getTrueWallMillis() - scheduler.getMillis();
+  private void addPost(int postId, int peerId, SplittableRandom random) {
+    LinkClass linkClass = new LinkClass(cluster.getLink(postId));
+    AccessLink uplink = new AccessLink(scheduler, random.split(), linkClass);
+    downlinksById.put(postId, new AccessLink(scheduler, random.split(), linkClass));
+    Network network =
+        (receiverId, datagram) -> {
+          if (receiverId == peerId) {
+            uplink.transmitPacket(
+                datagram.length,
+                () ->
+                    downlinksById
+                        .get(peerId)
+                        .transmitPacket(
+                            datagram.length,
+                            () -> postsById.get(peerId).links.onDatagram(postId, datagram)));
+          }
+        };
+    postsById.put(
+        postId,
+        new BenchmarkReplica(
+            postId, scheduler, cluster, network, postId == radioId ? this::onShown : track -> {}));
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    Scenario scenario = Scenario.loadFile(Path.of(arguments[0]), Long.valueOf(arguments[1]));
+    new StreamLagBenchmark(scenario).printFigures();
+  }
+
+  private void printFigures() {
+    long startMillis = scenario.warmupMillis();
+    long faultMillis = startMillis + DURATION_MILLIS - FAULT_WINDOW_MILLIS;
+    runUntil(startMillis);
+    shownStepCount = 0;
+    shownUpdateCount = 0;
+    statedLagMillis.reset();
+    long startBytes = downlinksById.get(radioId).getTransmittedBytes();
+    runUntil(faultMillis);
+    double bitCount = 8.0 * (downlinksById.get(radioId).getTransmittedBytes() - startBytes);
+    System.out.printf(
+        Locale.ROOT,
+        "%s %d: %.2f wire bits, %.0f kbit/s, compacted %.3f, stated lag p50 %d p99 %d%n",
+        scenario.name(),
+        scenario.getSeed(),
+        bitCount / shownUpdateCount,
+        bitCount / (faultMillis - startMillis),
+        1 - (double) shownStepCount / shownUpdateCount,
+        statedLagMillis.getValueAtPercentile(50),
+        statedLagMillis.getValueAtPercentile(99));
+    cluster.killPost(cluster.getRoleHolderId());
+    runUntil(faultMillis + FAULT_WINDOW_MILLIS);
+    while (hasUpdateBefore(faultMillis + FAULT_WINDOW_MILLIS)) {
+      runUntil(scheduler.getMillis() + 1_000);
+    }
+    printDelays("steady", startMillis, faultMillis);
+    printDelays("fault", faultMillis, faultMillis + FAULT_WINDOW_MILLIS);
+    printDelays("both", startMillis, faultMillis + FAULT_WINDOW_MILLIS);
+    System.out.println(
+        delaysByStart.headMap(faultMillis + FAULT_WINDOW_MILLIS).values().stream()
+            .map(delays -> "" + delays.fromSubmit.getValueAtPercentile(99) / 100)
+            .collect(Collectors.joining(" ", "  p99 of each 3 s, in 0.1 s: ", "")));
+  }
+
+  private boolean hasUpdateBefore(long endMillis) {
+    return unshownUpdatesById.values().stream()
+        .anyMatch(updates -> !updates.isEmpty() && updates.getFirst().submitMillis < endMillis);
+  }
+
+  private void printDelays(String name, long startMillis, long endMillis) {
+    Delays sum = new Delays();
+    delaysByStart.subMap(startMillis, endMillis).values().forEach(sum::addDelays);
+    System.out.printf(
+        Locale.ROOT,
+        "  %-6s submit p50 %d p99 %d max %d, over 1.7 s %.2f%%; saved p99 %d max %d; watched p99 %d%n",
+        name,
+        sum.fromSubmit.getValueAtPercentile(50),
+        sum.fromSubmit.getValueAtPercentile(99),
+        sum.fromSubmit.getMaxValue(),
+        100 - sum.fromSubmit.getPercentileAtOrBelowValue(1_700),
+        sum.fromSaved.getValueAtPercentile(99),
+        sum.fromSaved.getMaxValue(),
+        sum.watchedFromSaved.getValueAtPercentile(99));
+  }
+
+  private void runUntil(long endMillis) {
+    BenchmarkReplica relay = postsById.get(cluster.relayId);
+    BenchmarkReplica radio = postsById.get(radioId);
     while (scheduler.getMillis() < endMillis) {
       while (generator.peekSubmitMillis() <= scheduler.getMillis()) {
-        LoadReport report = generator.next();
-        // A report of a global track is forwarded to its owner first.
-        long hopCount = report.trackId().contains("/") ? 2 : 3;
-        scheduler.scheduleAfterMillis(
-            hopCount * HOP_MILLIS,
-            () -> publishReport(report.toRequest(settings.precision(), startWallMillis)));
+        cluster.submitReport(generator.next());
       }
-      if (linkClass == LinkClass.RADIO && scheduler.getMillis() % 100 == 0) {
-        posts[SOURCE_ID].links.sendMessage(
-            SUBSCRIBER_ID, Channel.REQUEST, new byte[OTHER_BYTES_PER_100_MILLIS]);
+      cluster.sequenceBatches(POLL_INTERVAL_MILLIS, relay.dissemination.getLogs(), this::onUpdate);
+      if (scheduler.getMillis() % OTHER_INTERVAL_MILLIS == 0) {
+        sendOtherTraffic(relay, radioId, OTHER_BYTES_PER_SECOND);
+        sendOtherTraffic(radio, cluster.relayId, UPLINK_BYTES_PER_SECOND);
+        statedLagMillis.recordValue(radio.dissemination.getStatus().lagMillis());
       }
-      if (scheduler.getMillis() < WARM_UP_MILLIS
-          || scheduler.getMillis() >= WARM_UP_MILLIS + PAUSE_MILLIS) {
-        posts[SOURCE_ID].dissemination.runDueTasks();
-      }
-      posts[SOURCE_ID].links.runDueTasks();
-      posts[SUBSCRIBER_ID].runDueTasks();
+      relay.runDueTasks();
+      radio.runDueTasks();
       scheduler.runForMillis(POLL_INTERVAL_MILLIS);
     }
   }
 
-  private void publishReport(Request.Report report) {
-    Track track = tracksById.computeIfAbsent(report.trackId(), unused -> new Track());
-    TrackState previous = track.newest;
-    if (previous != null && report.observation().time() <= previous.observation().time()) {
-      return;
-    }
-    int shard = settings.shardMap().getShard(report.trackId());
-    Attributes attributes =
-        previous != null
-            ? previous.attributes()
-            : new Attributes(report.domain(), report.affiliation(), report.label(), null, null);
-    track.newest =
-        new TrackState(
-            report.trackId(),
-            previous == null ? 1 : previous.version() + 1,
-            1,
-            shard / 2,
-            report.observation(),
-            attributes,
-            false);
-    // A radio's source is its relay, which is one hop from the standby.
-    track.unshownSavedMillis.add(
-        scheduler.getMillis() - (linkClass == LinkClass.RADIO ? HOP_MILLIS : 0));
-    List<LogEntry> entries =
-        writers.get(shard).encodeBatch(++shardIndexes[shard], 0, List.of(track.newest));
-    LogReplication logs = posts[SOURCE_ID].dissemination.getLogs();
-    logs.addEntries(shard, entries);
-    logs.commitEntries(shard, entries.get(0).end());
+  private static void sendOtherTraffic(BenchmarkReplica sender, int peerId, int bytesPerSecond) {
+    sender.links.sendMessage(
+        peerId, Channel.REQUEST, new byte[bytesPerSecond * OTHER_INTERVAL_MILLIS / 1000]);
+  }
+
+  private void onUpdate(TrackState state, long submitMillis, long savedMillis) {
+    unshownUpdatesById
+        .computeIfAbsent(state.id(), unused -> new ArrayDeque<>(2))
+        .add(new Update(state.version(), submitMillis, savedMillis));
   }
 
   private void onShown(TrackState shown) {
-    Track track = tracksById.get(shown.id());
+    ArrayDeque<Update> updates = unshownUpdatesById.get(shown.id());
+    boolean isWatched = TrackFilter.matchesAny(filters, shown);
+    long nowMillis = scheduler.getMillis();
     shownStepCount++;
-    while (track.unshownSavedMillis.size() > track.newest.version() - shown.version()) {
-      long delayMillis = scheduler.getMillis() - track.unshownSavedMillis.remove();
-      lagMillis.recordValue(delayMillis);
-      if (TrackFilter.matchesAny(filters, shown)) {
-        watchedLagMillis.recordValue(delayMillis);
+    while (!updates.isEmpty() && updates.getFirst().version <= shown.version()) {
+      Update update = updates.removeFirst();
+      if (nowMillis < update.savedMillis) {
+        throw new IllegalStateException(shown + " is shown before " + update + " is saved");
+      }
+      shownUpdateCount++;
+      Delays delays =
+          delaysByStart.computeIfAbsent(
+              update.submitMillis - update.submitMillis % SERIES_INTERVAL_MILLIS,
+              unused -> new Delays());
+      delays.fromSubmit.recordValue(nowMillis - update.submitMillis);
+      delays.fromSaved.recordValue(nowMillis - update.savedMillis);
+      if (isWatched) {
+        delays.watchedFromSaved.recordValue(nowMillis - update.savedMillis);
       }
     }
   }
