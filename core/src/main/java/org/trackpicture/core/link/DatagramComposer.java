@@ -3,6 +3,7 @@ package org.trackpicture.core.link;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.Network;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.wire.ByteWriter;
 
 /** Fills one session's datagrams: the segment first, then whatever else is useful and fits. */
@@ -63,6 +64,10 @@ final class DatagramComposer {
   private long nextNumber = 1;
   private long pictureEndMillis = Long.MIN_VALUE;
   private long logEndMillis = Long.MIN_VALUE;
+
+  /** A full segment shows a backlog before the peer has reported the higher rate. */
+  private long backlogEndMillis = Long.MIN_VALUE;
+
   private int freeBytes;
 
   DatagramComposer(
@@ -82,6 +87,9 @@ final class DatagramComposer {
   void protectSegment(Segment segment, Channel priority, long nowMillis) {
     if (priority == Channel.LOG) {
       logEndMillis = nowMillis + LOG_TIMEOUT_MILLIS;
+    }
+    if (segment.payload().length >= Segment.MAX_PAYLOAD_BYTES - Session.MAX_SLOW_UNUSED_BYTES) {
+      backlogEndMillis = nowMillis + TimeBase.HEARTBEAT_MILLIS;
     }
     boolean isProtected =
         switch (context.lossRecovery()) {
@@ -146,6 +154,7 @@ final class DatagramComposer {
   /** Returns whether this post sends the picture to a radio, and leaves room for repairs. */
   private boolean hasSpareRelayLink(long nowMillis) {
     return nowMillis < pictureEndMillis
+        && nowMillis >= backlogEndMillis
         && !peer.wasFastAfter(nowMillis - RATE_DROP_RECOVERY_MILLIS)
         && peer.isSlow()
         && !peer.getAccessLink().isSlow()

@@ -332,6 +332,13 @@ public final class LinkLayer implements Links {
   }
 
   @Override
+  public void sendUnorderedMessage(int peerId, ChannelMessage message) {
+    if (isPeer(peerId)) {
+      getLink(peerId).getSession().outbound.unorderedMessage = message.toByteArray();
+    }
+  }
+
+  @Override
   public long getQueuedBytes(int peerId, Channel channel) {
     PeerLink link = findLink(peerId);
     return link == null ? 0 : link.getSession().outbound.getQueuedBytes(channel);

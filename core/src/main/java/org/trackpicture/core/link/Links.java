@@ -26,6 +26,14 @@ public interface Links {
   }
 
   /**
+   * Attaches a short {@code message} of the picture to the next one, and delivers it even while
+   * earlier ones are missing. It replaces one that has not left. Later ordered messages follow it.
+   */
+  default void sendUnorderedMessage(int peerId, ChannelMessage message) {
+    sendMessage(peerId, message);
+  }
+
+  /**
    * Transmits {@code message} now and once. It can be lost, duplicated or reordered. Returns false
    * if it exceeds a datagram or the uplink's spare rate.
    */

@@ -18,6 +18,9 @@ record Segment(long sequence, byte[] payload) {
   /** A receiver buffers no segment that is this far ahead of the first missing one. */
   static final int WINDOW_SIZE = 8192;
 
+  /** Starts a chunk that is one whole message of the picture, and has no predecessor. */
+  static final int UNORDERED_HEADER = 0;
+
   private static final Channel[] CHANNELS = Channel.values();
   private static final int CHANNEL_BIT_COUNT = 2;
 
@@ -47,6 +50,10 @@ record Segment(long sequence, byte[] payload) {
     ByteReader reader = new ByteReader(payload);
     while (reader.hasRemaining()) {
       long header = reader.readUnsigned();
+      if (header == UNORDERED_HEADER) {
+        chunks.add(new Chunk(Channel.PICTURE, sequence, reader.readBytes()));
+        continue;
+      }
       Channel channel = CHANNELS[(int) (header & ((1 << CHANNEL_BIT_COUNT) - 1))];
       long distance = header >>> CHANNEL_BIT_COUNT;
       if (distance < 1 || distance > sequence) {

@@ -84,6 +84,10 @@ final class SegmentReceiver {
     markReceived(segment.sequence());
     decoder.addSegment(segment);
     for (Segment.Chunk chunk : chunks) {
+      if (chunk.previousSequence() == segment.sequence()) {
+        messages.addLast(new Message(chunk.channel(), chunk.bytes()));
+        continue;
+      }
       assemblers[chunk.channel().ordinal()].addChunk(
           segment.sequence(),
           chunk,

@@ -32,6 +32,9 @@ final class SegmentSender {
     }
   }
 
+  /** See {@link Links#sendUnorderedMessage}. It is empty while none waits. */
+  byte[] unorderedMessage = {};
+
   private final TrafficCounters counters;
   private final ChannelQueue[] queues = new ChannelQueue[CHANNELS.length];
   private final long[] lastSequences = new long[CHANNELS.length];
@@ -138,8 +141,13 @@ final class SegmentSender {
     int endIndex = priority == Channel.CONTROL ? 1 : CHANNELS.length;
     for (int index = priority.ordinal(); index < endIndex; index++) {
       long previousByteCount = queues[index].getByteCount();
+      int prefixBytes = CHANNELS[index] == Channel.PICTURE ? unorderedMessage.length : 0;
       if (previousByteCount > 0
-          && payload.getLength() + MIN_CHUNK_BYTES <= Segment.MAX_PAYLOAD_BYTES) {
+          && payload.getLength() + prefixBytes + MIN_CHUNK_BYTES <= Segment.MAX_PAYLOAD_BYTES) {
+        if (prefixBytes > 0) {
+          payload.writeUnsigned(Segment.UNORDERED_HEADER).writeBytes(unorderedMessage);
+          unorderedMessage = new byte[0];
+        }
         Segment.writeChunk(
             payload, CHANNELS[index], sequence - lastSequences[index], queues[index]);
         lastSequences[index] = sequence;

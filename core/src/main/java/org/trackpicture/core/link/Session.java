@@ -18,7 +18,7 @@ final class Session {
   private static final int MAX_WINDOW_BYTES = 4 * 1024 * 1024;
 
   /** A radio's frames nearly fill a segment. Waiting for the next one would split that in two. */
-  private static final int MAX_SLOW_UNUSED_BYTES = Segment.MAX_PAYLOAD_BYTES / 8;
+  static final int MAX_SLOW_UNUSED_BYTES = Segment.MAX_PAYLOAD_BYTES / 8;
 
   /** Segments of higher channels that precede each overdue picture segment of one session. */
   private static final int SEGMENTS_PER_PICTURE_SEGMENT = 3;

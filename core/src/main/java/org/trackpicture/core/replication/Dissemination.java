@@ -16,14 +16,15 @@ import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.channel.PictureMessage;
+import org.trackpicture.core.replication.channel.Previews;
 import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.log.LogPosition;
+import org.trackpicture.core.replication.log.LogPreview;
 import org.trackpicture.core.replication.log.LogReplication;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.replication.stream.CompactedStreams;
-import org.trackpicture.core.replication.stream.StreamFactory;
 import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackFilter;
@@ -54,6 +55,7 @@ public final class Dissemination {
   private final ObservationHistory observationHistory = new ObservationHistory();
   private final StoredPicture storedPicture;
   private final LogReplication logs;
+  private final List<LogPreview> logPreviews;
   private final CompactedStreams streams;
   private final Confirmer confirmer;
   private final CatchUpTracker catchUpTracker;
@@ -106,9 +108,10 @@ public final class Dissemination {
     restorationTracker = new RestorationTracker(settings, view, replica);
 
     SourceMonitor sourceMonitor = new SourceMonitor(links);
+    Previews previews = new Previews(settings.getShardCount());
     streams =
-        new StreamFactory(clock, random, counters, settings, links, view, sourceMonitor, replica)
-            .createCompactedStreams();
+        new CompactedStreams(
+            clock, random, counters, settings, links, view, sourceMonitor, replica, previews);
     logs =
         new LogReplication(
             clock,
@@ -121,6 +124,7 @@ public final class Dissemination {
             sourceMonitor,
             replica,
             streams::predictRelayId);
+    logPreviews = logs.createPreviews(settings.precision(), replica, previews, streams);
     standbyLagTracker = new StandbyLagTracker(view, replica, logs);
     catchUpTracker = new CatchUpTracker(view, replica, shown);
     confirmer =
@@ -281,6 +285,8 @@ public final class Dissemination {
       nextCollectedShard = (nextCollectedShard + 1) % settings.getShardCount();
     }
     logs.sendDueMessages(nowMillis);
+    boolean takesPreviews = streams.takesPreviews();
+    logPreviews.forEach(preview -> preview.runDueTasks(takesPreviews, nowMillis));
     streams.sendDueFrames(nowMillis);
   }
 

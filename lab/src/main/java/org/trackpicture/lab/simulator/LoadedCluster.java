@@ -91,7 +91,9 @@ final class LoadedCluster {
             .mapToObj(
                 id ->
                     new LoadPost(
-                        ClusterLayout.getPostName(id), linkClasses.get(id) == LinkClass.RADIO))
+                        ClusterLayout.getPostName(id),
+                        linkClasses.get(id) == LinkClass.RADIO
+                            || linkClasses.get(id).kbps < LinkClass.RADIO.kbps))
             .toList();
     ClusterLayout layout =
         ClusterLayout.createProduction(linkClasses, postCount, POLL_INTERVAL_MILLIS, 20_000)

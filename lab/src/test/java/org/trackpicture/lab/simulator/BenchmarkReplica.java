@@ -43,7 +43,8 @@ final class BenchmarkReplica implements Clock, ClusterView, LinkListener, Pictur
     this.onShown = onShown;
     SplittableRandom random = new SplittableRandom(postId);
     links =
-        new LinkLayer(this, random, network, counters, cluster.roster, postId, getLinkKbps(postId), this);
+        new LinkLayer(
+            this, random, network, counters, cluster.roster, postId, getLinkKbps(postId), this);
     dissemination =
         new Dissemination(
             this,

@@ -118,16 +118,23 @@ final class ModelledCluster {
     return Objects.requireNonNull(lab.posts().get(postId).link());
   }
 
-  /** The relay publishes every shard, so that it subscribes to none. */
+  /** The relay is the first standby of every shard, so that it subscribes to none. */
   Grant getGrant(int index) {
     Shard shard = shards.get(index);
     return new Grant(
         index,
         shard.position.epoch(),
         new Incarnation(shard.memberIds.get(0), 1),
-        List.of(new Incarnation(relayId, 1)),
+        List.of(new Incarnation(relayId, 1), new Incarnation(getOtherStandbyId(shard), 1)),
         0,
         Grant.Reason.BOOTSTRAP);
+  }
+
+  private int getOtherStandbyId(Shard shard) {
+    return roleHolderIds.stream()
+        .filter(postId -> postId != relayId && postId != (int) shard.memberIds.get(0))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns a post with as many roles as any other. */
@@ -138,7 +145,9 @@ final class ModelledCluster {
   private List<Integer> planMembers(int index) {
     String homeName = settings.shardMap().getHomeName(index);
     return IntStream.concat(
-            homeName == null ? IntStream.empty() : IntStream.of(lab.getPostNames().indexOf(homeName)),
+            homeName == null
+                ? IntStream.empty()
+                : IntStream.of(lab.getPostNames().indexOf(homeName)),
             IntStream.range(index, index + 4)
                 .map(rank -> roleHolderIds.get(rank % roleHolderIds.size())))
         .distinct()

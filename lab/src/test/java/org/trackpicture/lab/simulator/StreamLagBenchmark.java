@@ -23,17 +23,18 @@ import org.trackpicture.lab.scenario.Scenario;
  * Measures the last radio of a scenario in simulated time. The radio, its relay and their links are
  * real, and the other posts are a {@link ModelledCluster}, which loses a post with many roles.
  * Arguments: the scenario's file and a seed. System properties: {@code duration_s} after the
- * warm-up, and {@code other_bytes}, what the radio receives each second besides the picture.
+ * warm-up; {@code pause_ms}, for which the relay then sends nothing, as in a change of relay; and
+ * {@code other_bytes}, what the radio receives each second besides the picture.
  */
 public final class StreamLagBenchmark {
   private static final int POLL_INTERVAL_MILLIS = 5;
-  private static final long DURATION_MILLIS = 1000 * Long.getLong("duration_s", 60);
-  private static final int OTHER_BYTES_PER_SECOND = Integer.getInteger("other_bytes", 1_800);
+  private static final long DURATION_MILLIS = 1000 * Long.getLong("duration_s", 45);
+  private static final int OTHER_BYTES_PER_SECOND = Integer.getInteger("other_bytes", 1_450);
   private static final int UPLINK_BYTES_PER_SECOND = 6_000;
   private static final int OTHER_INTERVAL_MILLIS = 50;
 
   /** The post is lost this long before the end. */
-  private static final int FAULT_WINDOW_MILLIS = 15_000;
+  private static final int FAULT_WINDOW_MILLIS = 21_000;
 
   private static final int SERIES_INTERVAL_MILLIS = 3_000;
 
@@ -63,6 +64,7 @@ public final class StreamLagBenchmark {
   private final Map<Integer, AccessLink> downlinksById = new HashMap<>();
   private final List<TrackFilter> filters;
   private final Histogram statedLagMillis = new Histogram(3);
+  private long pauseEndMillis;
   private long shownStepCount;
   private long shownUpdateCount;
 
@@ -134,7 +136,13 @@ public final class StreamLagBenchmark {
         1 - (double) shownStepCount / shownUpdateCount,
         statedLagMillis.getValueAtPercentile(50),
         statedLagMillis.getValueAtPercentile(99));
+    pauseEndMillis = faultMillis + Long.getLong("pause_ms", 0);
     cluster.killPost(cluster.getRoleHolderId());
+    runUntil(pauseEndMillis);
+    while (hasUpdateBefore(pauseEndMillis - 1_000)) {
+      runUntil(scheduler.getMillis() + 250);
+    }
+    System.out.println("  converged after " + (scheduler.getMillis() - pauseEndMillis) + " ms");
     runUntil(faultMillis + FAULT_WINDOW_MILLIS);
     while (hasUpdateBefore(faultMillis + FAULT_WINDOW_MILLIS)) {
       runUntil(scheduler.getMillis() + 1_000);
@@ -182,7 +190,10 @@ public final class StreamLagBenchmark {
         sendOtherTraffic(radio, cluster.relayId, UPLINK_BYTES_PER_SECOND);
         statedLagMillis.recordValue(radio.dissemination.getStatus().lagMillis());
       }
-      relay.runDueTasks();
+      if (scheduler.getMillis() >= pauseEndMillis) {
+        relay.dissemination.runDueTasks();
+      }
+      relay.links.runDueTasks();
       radio.runDueTasks();
       scheduler.runForMillis(POLL_INTERVAL_MILLIS);
     }

@@ -45,6 +45,10 @@ final class ProtocolCounterHelp {
           Map.entry(
               "picture_states_resubmitted",
               "Track states submitted again to a new generation that lacked them."),
+          Map.entry("picture_previews_received", "Frames with states that were not yet saved."),
+          Map.entry(
+              "picture_previews_discarded",
+              "Shards that were subscribed again because such states were never saved."),
           Map.entry(
               "picture_streams_resumed",
               "Changes of relay in which the backup continued the stream."),

@@ -21,6 +21,8 @@ public interface PictureMessage extends ChannelMessage {
     WATCH,
     WATCH_APPLIED,
     DIGEST,
+    RELEASE,
+    RESUBSCRIBE,
     OPEN,
     STARTED,
     CLOSE,

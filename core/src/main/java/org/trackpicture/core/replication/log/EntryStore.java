@@ -88,7 +88,7 @@ final class EntryStore {
     return first != null && first.end().epoch() == epoch ? first : null;
   }
 
-  private @Nullable LogEntry findEntryAfter(LogPosition position) {
+  @Nullable LogEntry findEntryAfter(LogPosition position) {
     StoredEntry next = entries.findEntryAfter(position);
     return next == null ? null : next.entry();
   }

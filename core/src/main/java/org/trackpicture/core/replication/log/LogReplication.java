@@ -14,8 +14,10 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Workers;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.PictureMessage;
+import org.trackpicture.core.replication.channel.Previews;
 import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.wire.ByteReader;
 
 /**
@@ -103,6 +105,13 @@ public final class LogReplication {
     }
     addEntries(grant.shard(), markedEntries);
     return markedEntries;
+  }
+
+  public List<LogPreview> createPreviews(
+      Precision precision, Replica replica, Previews previews, Previews.Listener listener) {
+    return logs.stream()
+        .map(log -> new LogPreview(precision, view, replica, log, previews, listener))
+        .toList();
   }
 
   private LogEntry forwardEntry(int shard, LogEntry entry, int senderId) {

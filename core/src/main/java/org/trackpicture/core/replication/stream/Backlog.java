@@ -45,7 +45,7 @@ final class Backlog {
   private static final long MAX_BULK_AGE_MILLIS = 600;
 
   /** A distant shard's reports have taken one more hop, so their age counts twice, up to this. */
-  private static final long MAX_DISTANT_ADVANCE_MILLIS = 300;
+  private static final long MAX_DISTANT_ADVANCE_MILLIS = 280;
 
   /** Creations that have waited this long go in the order of their ids, which takes fewer bits. */
   private static final long MIN_SORTED_AGE_MILLIS = 3_000;
@@ -63,11 +63,11 @@ final class Backlog {
     private final boolean isDistant;
     final SlotSweep sweep = new SlotSweep();
 
+    /** The slots of the sweep that have a saved change, and not only a preview. */
+    private final SlotSweep savedSlots = new SlotSweep();
+
     /** Creations and drops with their times, oldest first. */
     private Map<ReplicaEntry, Long> queue = new LinkedHashMap<>();
-
-    /** The indexes of entries that are known to be in the sweep or the queue. */
-    private final BitSet waitingIndexes = new BitSet();
 
     private final SizeEstimate sweepEstimate = new SizeEstimate();
     private final SizeEstimate queueEstimate = new SizeEstimate();
@@ -83,9 +83,11 @@ final class Backlog {
       return 2 * priority.getCodecGroup() + index % 2;
     }
 
-    /** Returns the age by which the group is scheduled, or -1 if it is empty. */
-    private long getAgeMillis(long nowMillis) {
-      long ageMillis = nowMillis - Math.min(nowMillis + 1, getOldestMillis());
+    /**
+     * Returns the age by which {@code slots} and the queue are scheduled, or -1 if both are empty.
+     */
+    private long getAgeMillis(SlotSweep slots, long nowMillis) {
+      long ageMillis = nowMillis - Math.min(nowMillis + 1, getOldestMillis(slots));
       return isDistant && ageMillis > 0
           ? ageMillis + Math.min(ageMillis, MAX_DISTANT_ADVANCE_MILLIS)
           : ageMillis;
@@ -116,13 +118,16 @@ final class Backlog {
       return queue.isEmpty() ? Long.MAX_VALUE : queue.values().iterator().next();
     }
 
-    private long getOldestMillis() {
-      return Math.min(sweep.getOldestMillis(), getOldestQueuedMillis());
+    private long getOldestMillis(SlotSweep slots) {
+      return Math.min(slots.getOldestMillis(), getOldestQueuedMillis());
     }
   }
 
-  /** The entries of one frame: a range of slots if {@code isSweep}, or else creations and drops. */
-  record Selection(Group group, boolean isSweep, List<ReplicaEntry> entries) {}
+  /**
+   * The entries of one frame: a range of slots if {@code isSweep}, or else creations and drops. It
+   * leaves out the changes of the last {@code delayMillis}.
+   */
+  record Selection(Group group, boolean isSweep, List<ReplicaEntry> entries, long delayMillis) {}
 
   private final Group[] groups =
       IntStream.range(0, 2 * Priority.ALL.size()).mapToObj(Group::new).toArray(Group[]::new);
@@ -131,19 +136,14 @@ final class Backlog {
   private @Nullable ReplicaEntry[] entriesBySlot = {};
   private long maxHoldMillis;
 
+  /**
+   * Every change then waits equally long, which takes the fewest bits, in one sweep per priority.
+   */
+  boolean isOverloaded;
+
   /** Limits the time for which a sweep skips a change that a later report may supersede. */
   void setMaxHoldMillis(long maxHoldMillis) {
     this.maxHoldMillis = maxHoldMillis;
-  }
-
-  /**
-   * Returns true only if the live {@code entry} already waits with {@code priority}. This is the
-   * usual case on an overloaded link, and needs no lookup by id.
-   */
-  boolean isKnownToWait(ReplicaEntry entry, Priority priority) {
-    return !entry.isDropped()
-        && !entry.isRemoved
-        && getGroup(entry, priority).waitingIndexes.get(entry.index);
   }
 
   /** Sets the shards whose reports are forwarded to their owner over a link with a long delay. */
@@ -152,37 +152,28 @@ final class Backlog {
   }
 
   private Group getGroup(ReplicaEntry entry, Priority priority) {
-    return groups[2 * priority.ordinal() + (distantShards.get(entry.shard) ? 1 : 0)];
-  }
-
-  /** Makes {@link #isKnownToWait} false for the index of {@code entry}. */
-  void clearWaitingIndex(ReplicaEntry entry) {
-    for (Group group : groups) {
-      group.waitingIndexes.clear(entry.index);
-    }
+    return groups[
+        2 * priority.ordinal() + (!isOverloaded && distantShards.get(entry.shard) ? 1 : 0)];
   }
 
   /** Adds {@code entry}, whose dictionary slot is {@code slot} or -1. */
   void addEntry(ReplicaEntry entry, int slot, Priority priority, long sinceMillis) {
     Group group = getGroup(entry, priority);
-    group.waitingIndexes.set(entry.index, !entry.isDropped() && !entry.isRemoved);
     if (slot < 0 || entry.isDropped()) {
       group.queue.putIfAbsent(entry, sinceMillis);
-      return;
+    } else {
+      addPreview(entry, slot, priority, sinceMillis);
+      group.savedSlots.addSlot(slot, sinceMillis);
     }
+  }
+
+  /** Adds {@code entry} to a sweep, without counting its change as saved. */
+  void addPreview(ReplicaEntry entry, int slot, Priority priority, long sinceMillis) {
     if (slot >= entriesBySlot.length) {
       entriesBySlot = Arrays.copyOf(entriesBySlot, slot + slot / 4 + 1);
     }
-    setSlotEntry(slot, entry);
-    group.sweep.addSlot(slot, sinceMillis);
-  }
-
-  private void setSlotEntry(int slot, @Nullable ReplicaEntry entry) {
-    ReplicaEntry replaced = entriesBySlot[slot];
-    if (replaced != null && !replaced.equals(entry)) {
-      clearWaitingIndex(replaced);
-    }
     entriesBySlot[slot] = entry;
+    getGroup(entry, priority).sweep.addSlot(slot, sinceMillis);
   }
 
   boolean containsEntry(ReplicaEntry entry, int slot) {
@@ -198,7 +189,6 @@ final class Backlog {
   }
 
   void removeQueuedEntry(ReplicaEntry entry) {
-    clearWaitingIndex(entry);
     for (Group group : groups) {
       if (!group.queue.isEmpty()) {
         group.queue.remove(entry);
@@ -208,9 +198,10 @@ final class Backlog {
 
   void removeSlot(int slot) {
     if (slot >= 0 && slot < entriesBySlot.length) {
-      setSlotEntry(slot, null);
+      entriesBySlot[slot] = null;
       for (Group group : groups) {
         group.sweep.removeSlot(slot);
+        group.savedSlots.removeSlot(slot);
       }
     }
   }
@@ -233,14 +224,14 @@ final class Backlog {
   }
 
   /**
-   * Returns the time of the oldest change whose priority {@code isIncluded} accepts, or the
+   * Returns the time of the oldest saved change whose priority {@code isIncluded} accepts, or the
    * maximum.
    */
   long getOldestMillis(Predicate<Priority> isIncluded) {
     long oldestMillis = Long.MAX_VALUE;
     for (Group group : groups) {
       if (isIncluded.test(group.priority)) {
-        oldestMillis = Math.min(oldestMillis, group.getOldestMillis());
+        oldestMillis = Math.min(oldestMillis, group.getOldestMillis(group.savedSlots));
       }
     }
     return oldestMillis;
@@ -264,9 +255,10 @@ final class Backlog {
               .takeWhile(entry -> textBudget.tryAddState(entry.getState(), -1))
               .toList();
       entries.forEach(this::removeQueuedEntry);
-      return new Selection(group, false, entries);
+      return new Selection(group, false, entries, 0);
     }
     long holdMillis = getHoldMillis(group, nowMillis);
+    long delayMillis = isOverloaded ? Math.max(0, holdMillis) : 0;
     IntArrayList slots =
         group.sweep.selectSlots(
             group.sweepEstimate.getStateCount(budgetBytes),
@@ -279,7 +271,7 @@ final class Backlog {
       entries.add(Objects.requireNonNull(entriesBySlot[slots.getInt(index)]));
       removeSlot(slots.getInt(index));
     }
-    return new Selection(group, true, entries);
+    return new Selection(group, true, entries, delayMillis);
   }
 
   /** Returns the age up to which a change can wait one more pass without becoming the oldest. */
@@ -296,7 +288,8 @@ final class Backlog {
    */
   private boolean isDue(int slot, long ageMillis, long holdMillis) {
     return ageMillis >= holdMillis
-        || Objects.requireNonNull(entriesBySlot[slot]).intervalMillis * 3L / 4 > holdMillis;
+        || (!isOverloaded
+            && Objects.requireNonNull(entriesBySlot[slot]).intervalMillis * 3L / 4 > holdMillis);
   }
 
   private @Nullable Group selectGroup(long minAgeMillis, long nowMillis) {
@@ -307,8 +300,11 @@ final class Backlog {
     for (int ordinal = 0; ordinal < sharesByPriority.length; ordinal++) {
       Group near = groups[2 * ordinal];
       Group distant = groups[2 * ordinal + 1];
-      Group group = distant.getAgeMillis(nowMillis) > near.getAgeMillis(nowMillis) ? distant : near;
-      long ageMillis = group.getAgeMillis(nowMillis);
+      Group group =
+          distant.getAgeMillis(distant.sweep, nowMillis) > near.getAgeMillis(near.sweep, nowMillis)
+              ? distant
+              : near;
+      long ageMillis = group.getAgeMillis(group.sweep, nowMillis);
       double share = sharesByPriority[ordinal];
       long countedAgeMillis = ageMillis + group.priority.getAdvanceMillis();
       if (group.priority.isBulk()) {
@@ -320,7 +316,8 @@ final class Backlog {
       } else if (group.priority.isWatched()) {
         watchedShare += share;
         if (watchedShare < RESERVED_WATCHED_SHARE
-            && ageMillis >= getWatchedDeadlineMillis(watchedShare)) {
+            && group.getAgeMillis(group.savedSlots, nowMillis)
+                >= getWatchedDeadlineMillis(watchedShare)) {
           return group;
         }
       }

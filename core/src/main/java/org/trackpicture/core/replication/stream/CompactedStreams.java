@@ -1,8 +1,15 @@
 package org.trackpicture.core.replication.stream;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.Previews;
+import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.TrackFilter;
@@ -12,7 +19,7 @@ import org.trackpicture.core.track.TrackState;
  * Both ends of this post's compacted streams. Such a stream has one subscriber, for which it skips
  * versions and orders tracks by priority when the link does not keep up.
  */
-public final class CompactedStreams {
+public final class CompactedStreams implements Previews.Listener {
   private final ClusterSettings settings;
   private final Replica replica;
   private final Publisher publisher;
@@ -20,12 +27,23 @@ public final class CompactedStreams {
   private final Mirrors mirrors;
   private final BurstDetector bursts;
 
-  public CompactedStreams(ClusterSettings settings, StreamFactory factory, Replica replica) {
+  public CompactedStreams(
+      Clock clock,
+      RandomGenerator random,
+      Counters counters,
+      ClusterSettings settings,
+      Links links,
+      ClusterView view,
+      SourceMonitor sourceMonitor,
+      Replica replica,
+      Previews previews) {
     this.settings = settings;
     this.replica = replica;
-    publisher = factory.createPublisher();
-    subscriber = factory.createSubscriber();
-    mirrors = factory.createMirrors(publisher::resumeStream);
+    publisher = new Publisher(clock, counters, settings, links, view, replica, previews);
+    subscriber =
+        new Subscriber(clock, random, counters, settings, links, view, sourceMonitor, replica);
+    mirrors =
+        new Mirrors(clock, settings, replica, links, view, sourceMonitor, publisher::resumeStream);
     bursts = new BurstDetector(settings.precision());
   }
 
@@ -64,6 +82,24 @@ public final class CompactedStreams {
       subscriber.onTrackCreated(entry.shard);
     }
     publisher.onChanged(entry, state, previous, nowMillis);
+  }
+
+  public boolean takesPreviews() {
+    return publisher.getStreams().stream().anyMatch(OutboundStream::takesPreviews);
+  }
+
+  @Override
+  public void onPreview(ReplicaEntry entry, TrackState state, long nowMillis) {
+    for (OutboundStream stream : publisher.getStreams()) {
+      stream.onPreview(entry, state, nowMillis);
+    }
+  }
+
+  @Override
+  public void onPreviewsDiscarded(int shard, long sinceMillis) {
+    publisher
+        .getStreams()
+        .forEach(stream -> stream.releases.onPreviewsDiscarded(shard, sinceMillis));
   }
 
   public void onTombstonesSkipped(int shard) {

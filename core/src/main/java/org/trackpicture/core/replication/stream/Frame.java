@@ -7,10 +7,14 @@ import java.util.List;
  *
  * @param whole how far the stream has sent all tracks
  * @param watched the same for the receiver's watched tracks
+ * @param previewTime the receiver holds the live states from this observation time on until their
+ *     {@link StreamMessage.Release}; {@link #NO_PREVIEW} if all states are saved
  * @param encodedStates a frame of the stream's encoder, or empty
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Frame(Progress whole, Progress watched, byte[] encodedStates) {
+record Frame(Progress whole, Progress watched, long previewTime, byte[] encodedStates) {
+  static final long NO_PREVIEW = Long.MAX_VALUE;
+
   /**
    * New positions, and the cluster time up to which every update of the current shards has been
    * sent.

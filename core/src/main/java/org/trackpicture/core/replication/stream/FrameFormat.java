@@ -14,6 +14,7 @@ final class FrameFormat {
   private static final int HAS_AS_OF = 1;
   private static final int HAS_WATCHED_AS_OF = 2;
   private static final int HAS_POSITIONS = 4;
+  private static final int HAS_PREVIEW = 8;
   private static final int POSITION_IS_CURRENT = 1;
   private static final int POSITION_HAS_FLOOR = 2;
   private static final int POSITION_IS_REPLACING = 4;
@@ -25,6 +26,7 @@ final class FrameFormat {
   private final long[] lastWatermarks;
   private final long[] lastFloors;
   private long lastAsOfUnits;
+  private long lastPreviewTime;
   private int lastShard;
 
   FrameFormat(int shardCount) {
@@ -47,7 +49,12 @@ final class FrameFormat {
                 FRAME_MARKER
                     | (asOfUnits == lastAsOfUnits ? 0 : HAS_AS_OF)
                     | (watchedUnits == asOfUnits ? 0 : HAS_WATCHED_AS_OF)
-                    | (hasPositions ? HAS_POSITIONS : 0));
+                    | (hasPositions ? HAS_POSITIONS : 0)
+                    | (frame.previewTime() == Frame.NO_PREVIEW ? 0 : HAS_PREVIEW));
+    if (frame.previewTime() != Frame.NO_PREVIEW) {
+      writer.writeSigned(frame.previewTime() - lastPreviewTime);
+      lastPreviewTime = frame.previewTime();
+    }
     if (asOfUnits != lastAsOfUnits) {
       writer.writeSigned(asOfUnits - lastAsOfUnits);
       lastAsOfUnits = asOfUnits;
@@ -91,6 +98,7 @@ final class FrameFormat {
   Frame readFrame(byte[] message) {
     ByteReader reader = new ByteReader(message);
     int flags = reader.readByte();
+    lastPreviewTime += (flags & HAS_PREVIEW) != 0 ? reader.readSigned() : 0;
     lastAsOfUnits += (flags & HAS_AS_OF) != 0 ? reader.readSigned() : 0;
     long watchedUnits =
         lastAsOfUnits + ((flags & HAS_WATCHED_AS_OF) != 0 ? reader.readSigned() : 0);
@@ -98,6 +106,7 @@ final class FrameFormat {
     return new Frame(
         readProgress(flags, lastAsOfUnits, reader),
         readProgress(flags, watchedUnits, reader),
+        (flags & HAS_PREVIEW) != 0 ? lastPreviewTime : Frame.NO_PREVIEW,
         reader.readRemainingBytes());
   }
 

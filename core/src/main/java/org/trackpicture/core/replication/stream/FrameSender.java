@@ -3,6 +3,7 @@ package org.trackpicture.core.replication.stream;
 import java.util.Map;
 import java.util.Objects;
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.BatchingPolicy;
@@ -32,6 +33,7 @@ final class FrameSender {
   private final ClusterView view;
   private final RecordSender records;
   private final UnsentChanges unsent;
+  private final ReleaseSender releases;
   private final PositionAnnouncer wholeAnnouncer;
   private final PositionAnnouncer watchedAnnouncer;
   private final FrameFormat format;
@@ -40,20 +42,22 @@ final class FrameSender {
   private long nextIdleFrameMillis;
 
   FrameSender(
+      Clock clock,
       Counters counters,
       Links links,
       ClusterView view,
-      StreamFactory factory,
       Replica replica,
       Map<Integer, Subscription> subscriptions,
       RecordSender records,
-      UnsentChanges unsent) {
+      UnsentChanges unsent,
+      ReleaseSender releases) {
     this.links = links;
     this.view = view;
+    this.releases = releases;
     this.records = records;
     this.unsent = unsent;
-    wholeAnnouncer = factory.createPositionAnnouncer(subscriptions, false);
-    watchedAnnouncer = factory.createPositionAnnouncer(subscriptions, true);
+    wholeAnnouncer = new PositionAnnouncer(clock, view, replica, subscriptions, false);
+    watchedAnnouncer = new PositionAnnouncer(clock, view, replica, subscriptions, true);
     format = new FrameFormat(replica.getShardCount());
     sentStateCounter = counters.getCounter("picture_states_sent");
     sentByteCounter = counters.getCounter("picture_frame_bytes_sent");
@@ -84,6 +88,9 @@ final class FrameSender {
             ? BatchingPolicy.getRadioIntervalMillis(!view.isRadio(view.getLocalPostId()))
             : BatchingPolicy.getFastIntervalMillis(
                 links.getRoundTripMillis(records.peerId), subscriberCount);
+    if (releases.sendReleaseIfDue(nowMillis)) {
+      nextIdleFrameMillis = Math.min(nextIdleFrameMillis, nowMillis + intervalMillis / 2);
+    }
     for (int frameCount = 0; frameCount < MAX_FRAMES_PER_POLL; frameCount++) {
       int budgetBytes = getBudgetBytes(isRadioLink);
       if (budgetBytes < MIN_FRAME_BYTES) {
@@ -121,7 +128,11 @@ final class FrameSender {
                     unsent.getOldestMillis(false), hasShortRounds, nowMillis),
                 watchedAnnouncer.takeProgress(
                     unsent.getOldestMillis(true), hasShortRounds, nowMillis),
+                batch.previewTime(),
                 batch.encodedStates()));
+    if (batch.previewTime() != Frame.NO_PREVIEW) {
+      releases.addFrame(nowMillis);
+    }
     records.sendRecord(record, batch.cursor());
     sentStateCounter.add(batch.stateCount());
     sentByteCounter.add(record.length);

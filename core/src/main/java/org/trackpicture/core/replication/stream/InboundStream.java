@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Links;
@@ -37,7 +38,7 @@ final class InboundStream {
   private final Clock clock;
   private final Counters counters;
   private final Links links;
-  private final StreamFactory factory;
+  private final ClusterView view;
   private final Replica replica;
   private final RecordApplier applier;
   private final InventorySender inventories;
@@ -50,7 +51,7 @@ final class InboundStream {
       Clock clock,
       Counters counters,
       Links links,
-      StreamFactory factory,
+      ClusterView view,
       Replica replica,
       int sourceId,
       long epoch,
@@ -59,14 +60,14 @@ final class InboundStream {
     this.clock = clock;
     this.counters = counters;
     this.links = links;
-    this.factory = factory;
+    this.view = view;
     this.replica = replica;
     this.sourceId = sourceId;
     this.epoch = epoch;
     this.history = history;
     this.applier = applier;
     state = State.OPENING;
-    inventories = factory.createInventorySender(sourceId);
+    inventories = new InventorySender(clock, counters, links, view, replica, sourceId);
     filters = new FilterSender(watch -> links.sendMessage(sourceId, watch));
   }
 
@@ -81,7 +82,9 @@ final class InboundStream {
       return null;
     }
     missing.forEach(this::applyMessage);
-    InboundStream next = factory.createInboundStream(backupId, started.epoch(), history, applier);
+    InboundStream next =
+        new InboundStream(
+            clock, counters, links, view, replica, backupId, started.epoch(), history, applier);
     next.state = State.OPEN;
     next.lastRequestId = lastRequestId;
     List<Integer> unrequestedShards = applier.changeSource();
@@ -202,6 +205,11 @@ final class InboundStream {
       inventories.onMismatch(mismatch.shard());
     } else if (message instanceof InventoryMessage.FullMatch) {
       inventories.onFullMatch();
+    } else if (message instanceof StreamMessage.Release release) {
+      applier.onRelease(release);
+    } else if (message instanceof StreamMessage.Resubscribe resubscribe) {
+      counters.incrementCounter("picture_previews_discarded");
+      invalidateShard(resubscribe.shard());
     } else if (message instanceof StreamMessage.WatchApplied) {
       filters.onApplied();
     } else if (message instanceof StreamMessage.Digest digest && applier.needsCorrection(digest)) {

@@ -20,6 +20,7 @@ import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.AsOfTimes;
+import org.trackpicture.core.replication.channel.Previews;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardDigests;
@@ -38,9 +39,13 @@ final class OutboundStream {
   /** A lost standby can have saved updates for this long after its last as-of time. */
   private static final long UNSENT_TAIL_MILLIS = 500;
 
+  /** A stream whose oldest saved change is younger shows it within the promised lag. */
+  private static final long MAX_CURRENT_AGE_MILLIS = 1_200;
+
   /** A report that is forwarded over a link with this delay loses at least twice as much. */
   private static final int MIN_LONG_DELAY_MILLIS = 100;
 
+  final ReleaseSender releases;
   private final Clock clock;
   private final Counters counters;
   private final ClusterSettings settings;
@@ -61,6 +66,8 @@ final class OutboundStream {
   private final List<Frame.Cursor> resumedCursors = new ArrayList<>();
 
   private boolean isRecovering;
+  private boolean takesPreviews;
+  private long lastPollMillis;
   private long lastMaintenanceMillis;
 
   /** A restarted subscriber needs the changes up to this time before it shows anything. */
@@ -72,9 +79,10 @@ final class OutboundStream {
       ClusterSettings settings,
       Links links,
       ClusterView view,
-      StreamFactory factory,
       Replica replica,
-      RecordSender records,
+      Previews previews,
+      int peerId,
+      HandshakeMessage.Started started,
       TrackEncoder encoder,
       SlotShards slotShards) {
     this.clock = clock;
@@ -83,19 +91,23 @@ final class OutboundStream {
     this.links = links;
     this.view = view;
     this.replica = replica;
-    this.records = records;
+    records = new RecordSender(counters, settings, links, view, peerId, started);
     this.encoder = encoder;
     this.slotShards = slotShards;
     encoder.setStateHandler(slotShards::recordState);
     subscriptionsByShard = new Subscription[replica.getShardCount()];
-    unsent = new UnsentChanges(encoder, this::findServedSubscription);
+    releases = new ReleaseSender(links, replica, previews, peerId);
+    unsent = new UnsentChanges(encoder, this::findServedSubscription, this::takePreview);
     scanner = new ShardScanner(replica, encoder, unsent, filters);
-    frames = factory.createFrameSender(subscriptions, records, unsent);
+    frames =
+        new FrameSender(
+            clock, counters, links, view, replica, subscriptions, records, unsent, releases);
     lastMaintenanceMillis = clock.getMonotonicMillis();
   }
 
   /** Restores the filters, cursors and seeded shards of {@code mirror}. */
   void restoreMirror(Mirror mirror, HandshakeMessage.Resume resume) {
+    releases.verifyDictionary(encoder, clock.getMonotonicMillis());
     filters.setFilters(mirror.filters);
     resumedCursors.addAll(mirror.cursors.values());
     mirror.unseededIdsByShard.forEach(
@@ -192,6 +204,7 @@ final class OutboundStream {
         subscriptionsByShard[shard] = null;
         scanner.cancelScan(removed);
         frames.removeShard(shard);
+        releases.removeShard(shard);
       }
     }
     freeSlots(slotShards.findSlots(Set.copyOf(shards)::contains));
@@ -288,12 +301,10 @@ final class OutboundStream {
 
   void onChanged(
       ReplicaEntry entry, TrackState state, @Nullable TrackState previous, long nowMillis) {
-    if (previous == null || previous.dropped()) {
-      unsent.onTrackCreated(entry);
-    }
+    releases.forgetSavedPreview(entry);
     Subscription subscription = findServedSubscription(entry.shard);
     if (subscription != null) {
-      Priority priority = filters.classifyChange(state, previous, entry.hasBeenAlert());
+      Priority priority = classifyChange(entry, state, previous);
       // A track takes several times the bits before its shard is seeded.
       boolean isDeferred =
           (entry.isInBurst && !isRecovering)
@@ -310,6 +321,33 @@ final class OutboundStream {
       }
       unsent.addChange(entry, state, priority, nowMillis);
     }
+  }
+
+  /** While a link that watches everything keeps up, a second sweep would only cost 1% of it. */
+  private Priority classifyChange(
+      ReplicaEntry entry, TrackState state, @Nullable TrackState previous) {
+    return takesPreviews && filters.watchesAll()
+        ? Priority.WIDE
+        : filters.classifyChange(state, previous, entry.hasBeenAlert());
+  }
+
+  boolean takesPreviews() {
+    return takesPreviews;
+  }
+
+  private boolean takesPreviews(int shard) {
+    Subscription subscription = takesPreviews ? findServedSubscription(shard) : null;
+    return subscription != null && subscription.wasScanned;
+  }
+
+  void onPreview(ReplicaEntry entry, TrackState state, long nowMillis) {
+    if (takesPreviews(entry.shard) && !Scope.isFederateSource(state.attributes().source())) {
+      unsent.addPreview(entry, classifyChange(entry, state, null), nowMillis);
+    }
+  }
+
+  private @Nullable TrackState takePreview(ReplicaEntry entry) {
+    return takesPreviews(entry.shard) ? releases.takePreview(entry, lastPollMillis) : null;
   }
 
   /** Returns whether the subscriber has just restarted, or this post was cut off from the shard. */
@@ -331,6 +369,7 @@ final class OutboundStream {
 
   void runDueTasks(long nowMillis, int subscriberCount) {
     int linkBytesPerSecond = view.getPathBytesPerSecond(getPeerId());
+    lastPollMillis = nowMillis;
     isRecovering = !view.isEligible(getPeerId());
     if (isRecovering && subscriptions.values().stream().anyMatch(this::isStarting)) {
       confirmationEndMillis = nowMillis + CONFIRMATION_MILLIS;
@@ -348,6 +387,11 @@ final class OutboundStream {
     if (nowMillis - lastMaintenanceMillis >= MAINTENANCE_INTERVAL_MILLIS) {
       unsent.updateLoad((nowMillis - lastMaintenanceMillis) * linkBytesPerSecond / 1000);
       unsent.setDistantShards(findDistantShards());
+      // A link with room has repairs instead, and a long backlog gains nothing.
+      takesPreviews =
+          view.isRadio(getPeerId())
+              && unsent.isBusy(takesPreviews)
+              && unsent.getOldestMillis(false) > nowMillis - MAX_CURRENT_AGE_MILLIS;
       lastMaintenanceMillis = nowMillis;
       sendDigest(nowMillis);
       // A source that has since got every tombstone, as a new standby does, can complete the shard.

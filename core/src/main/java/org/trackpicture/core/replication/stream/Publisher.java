@@ -3,30 +3,63 @@ package org.trackpicture.core.replication.stream;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.BatchingPolicy;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.Previews;
+import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.TrackState;
 
 /** Serves the replica to subscribers. */
 final class Publisher {
   private final Clock clock;
+  private final Counters counters;
+  private final ClusterSettings settings;
+  private final Links links;
   private final ClusterView view;
-  private final StreamFactory factory;
+  private final Replica replica;
+  private final Previews previews;
   private final List<OutboundStream> streams = new ArrayList<>();
   private int nextStreamIndex;
 
-  Publisher(Clock clock, ClusterView view, StreamFactory factory) {
+  Publisher(
+      Clock clock,
+      Counters counters,
+      ClusterSettings settings,
+      Links links,
+      ClusterView view,
+      Replica replica,
+      Previews previews) {
     this.clock = clock;
+    this.counters = counters;
+    this.settings = settings;
+    this.links = links;
     this.view = view;
-    this.factory = factory;
+    this.replica = replica;
+    this.previews = previews;
   }
 
   void onRequest(int peerId, StreamMessage.Request request) {
     if (request instanceof HandshakeMessage.Open open) {
       removePeer(peerId);
-      streams.add(factory.openOutboundStream(peerId, open.epoch()));
+      streams.add(
+          new OutboundStream(
+              clock,
+              counters,
+              settings,
+              links,
+              view,
+              replica,
+              previews,
+              peerId,
+              new HandshakeMessage.Started(open.epoch(), 0, List.of()),
+              new TrackEncoder(settings.precision(), settings.shardMap(), null),
+              new SlotShards(settings.shardMap())));
     } else if (request instanceof HandshakeMessage.Close) {
       removePeer(peerId);
     } else {
@@ -39,8 +72,28 @@ final class Publisher {
   /** Does nothing if the subscriber has opened a new stream here while {@code resume} waited. */
   void resumeStream(Mirror mirror, HandshakeMessage.Resume resume) {
     if (!hasSubscriber(mirror.subscriberId)) {
-      streams.add(factory.resumeOutboundStream(mirror, resume));
+      HandshakeMessage.Started started = mirror.createAnswer(resume);
+      StreamDecoder decoder = mirror.getDecoder();
+      OutboundStream stream =
+          new OutboundStream(
+              clock,
+              counters,
+              settings,
+              links,
+              view,
+              replica,
+              previews,
+              mirror.subscriberId,
+              started,
+              decoder.decoder().convertToEncoder(),
+              decoder.slotShards());
+      stream.restoreMirror(mirror, resume);
+      streams.add(stream);
     }
+  }
+
+  List<OutboundStream> getStreams() {
+    return streams;
   }
 
   boolean hasSubscriber(int peerId) {

@@ -3,6 +3,7 @@ package org.trackpicture.core.replication.stream;
 import static org.trackpicture.core.replication.channel.AsOfTimes.NEVER_MILLIS;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -55,6 +56,8 @@ final class RecordApplier {
   private final Counters.Counter receivedStateCounter;
   private final Shard[] shards;
   private final @Nullable Request[] requests;
+  private final HeldUpdates[] heldUpdates;
+  private long previewFrameCount;
   private FrameFormat format;
   private SlotEntries slotEntries;
 
@@ -74,12 +77,15 @@ final class RecordApplier {
             .limit(settings.getShardCount())
             .toArray(Shard[]::new);
     requests = new Request[shards.length];
+    heldUpdates = new HeldUpdates[shards.length];
+    Arrays.setAll(heldUpdates, shard -> new HeldUpdates());
     format = new FrameFormat(shards.length);
     slotEntries = new SlotEntries(replica);
   }
 
   void setRequest(int shard, @Nullable Request request) {
     requests[shard] = request;
+    heldUpdates[shard].discardItems();
   }
 
   long getLastStateMillis(int shard) {
@@ -109,12 +115,14 @@ final class RecordApplier {
    */
   List<Integer> changeSource() {
     format = new FrameFormat(shards.length);
+    previewFrameCount = 0;
     List<Integer> unrequestedShards = new ArrayList<>();
     for (int shard = 0; shard < shards.length; shard++) {
+      heldUpdates[shard].changeSource();
       shards[shard].isCurrent = false;
       shards[shard].isWatchedCurrent = false;
       if (!isAccepted(shard) || !shards[shard].isSeeded) {
-        requests[shard] = null;
+        setRequest(shard, null);
         if (shards[shard].isSeeded) {
           unrequestedShards.add(shard);
         }
@@ -160,7 +168,7 @@ final class RecordApplier {
     for (Frame.Position position : frame.watched().positions()) {
       shards[position.shard()].isWatchedCurrent = position.isCurrent();
       if (!position.isCurrent() && knowsFilters && isAccepted(position.shard())) {
-        replica.advanceAsOf(
+        advanceAsOf(
             position.shard(),
             NEVER_MILLIS,
             AsOfTimes.toLocalMillis(position.asOfMillis(), view, clock));
@@ -173,7 +181,7 @@ final class RecordApplier {
             : NEVER_MILLIS;
     for (int shard = 0; shard < shards.length; shard++) {
       if (isAccepted(shard)) {
-        replica.advanceAsOf(
+        advanceAsOf(
             shard,
             shards[shard].isCurrent ? asOfMillis : NEVER_MILLIS,
             shards[shard].isWatchedCurrent ? watchedMillis : NEVER_MILLIS);
@@ -181,7 +189,21 @@ final class RecordApplier {
     }
   }
 
+  private void advanceAsOf(int shard, long asOfMillis, long watchedMillis) {
+    heldUpdates[shard].addAction(() -> replica.advanceAsOf(shard, asOfMillis, watchedMillis));
+  }
+
+  void onRelease(StreamMessage.Release release) {
+    for (int shard = 0; shard < shards.length; shard++) {
+      heldUpdates[shard].releaseFrames(release.getFrameCount(shard));
+    }
+  }
+
   private void applyStates(Frame frame) {
+    if (frame.previewTime() != Frame.NO_PREVIEW) {
+      previewFrameCount++;
+      counters.incrementCounter("picture_previews_received");
+    }
     int expectedCount = frame.encodedStates().length / 2;
     IntArrayList slots = new IntArrayList(expectedCount, -1);
     List<TrackState> states = new ArrayList<>(expectedCount);
@@ -199,12 +221,27 @@ final class RecordApplier {
       ReplicaEntry entry = slotEntries.bindSlot(slots.getInt(index), state);
       int shard = replica.getShardOf(state, entry);
       shards[shard].lastStateMillis = nowMillis;
-      if (isCorrecting(shard)) {
+      if (!isAccepted(shard)) {
+        continue;
+      }
+      if (state.observation().time() >= frame.previewTime() && !state.dropped()) {
+        heldUpdates[shard].addState(
+            previewFrameCount, state, () -> applyState(shard, entry, state));
+      } else if (isCorrecting(shard)) {
         replica.correctState(shard, entry, state, ReplicaEntry.UNBOUNDED);
-      } else if (isAccepted(shard)) {
-        replica.applyState(shard, entry, state, ReplicaEntry.UNBOUNDED);
+      } else {
+        applyState(shard, entry, state);
       }
     }
+  }
+
+  /** {@code entry} is that of the time of decoding. */
+  private void applyState(int shard, @Nullable ReplicaEntry entry, TrackState state) {
+    replica.applyState(
+        shard,
+        entry == null || entry.isRemoved ? replica.findEntry(state.id()) : entry,
+        state,
+        ReplicaEntry.UNBOUNDED);
   }
 
   private boolean isCorrecting(int shard) {
@@ -218,24 +255,29 @@ final class RecordApplier {
   private void applyPosition(Frame.Position position) {
     int shard = position.shard();
     if (position.collectedIndexBound() == Frame.Position.NOT_REPLACING) {
-      replica.advancePosition(shard, position.watermark(), position.versionFloor());
+      heldUpdates[shard].addAction(
+          () -> replica.advancePosition(shard, position.watermark(), position.versionFloor()));
     } else {
       Set<String> liveIds = decoder.getTrackIds(shard);
-      replica.completeReplacement(
-          shard,
-          liveIds,
-          position.watermark(),
-          position.versionFloor(),
-          position.collectedIndexBound());
-      if (isCorrecting(shard)) {
-        replica.dropExpiredExtraTracks(shard, liveIds);
-      }
+      boolean isCorrection = isCorrecting(shard);
+      heldUpdates[shard].addAction(() -> replaceShard(position, liveIds, isCorrection));
     }
     shards[shard].hasPosition = true;
     shards[shard].isCurrent = position.isCurrent();
     if (!position.isCurrent()) {
-      replica.advanceAsOf(
-          shard, AsOfTimes.toLocalMillis(position.asOfMillis(), view, clock), NEVER_MILLIS);
+      advanceAsOf(shard, AsOfTimes.toLocalMillis(position.asOfMillis(), view, clock), NEVER_MILLIS);
+    }
+  }
+
+  private void replaceShard(Frame.Position position, Set<String> liveIds, boolean isCorrection) {
+    replica.completeReplacement(
+        position.shard(),
+        liveIds,
+        position.watermark(),
+        position.versionFloor(),
+        position.collectedIndexBound());
+    if (isCorrection) {
+      replica.dropExpiredExtraTracks(position.shard(), liveIds);
     }
   }
 
@@ -254,7 +296,15 @@ final class RecordApplier {
     }
     counters.incrementCounter("picture_digests_compared");
     boolean hadMismatch = shard.hasMismatch;
-    shard.hasMismatch = ShardDigests.computeDigest(held) != digest.digest();
+    long ownDigest = ShardDigests.computeDigest(held);
+    for (TrackState state : heldUpdates[digest.shard()].getNewestStates()) {
+      ReplicaEntry entry = replica.findEntry(state.id());
+      if (entry == null || entry.getVersion() < state.version()) {
+        ownDigest += ShardDigests.hashState(state);
+        ownDigest -= entry == null ? 0 : ShardDigests.hashState(entry.getState());
+      }
+    }
+    shard.hasMismatch = ownDigest != digest.digest();
     return hadMismatch && shard.hasMismatch;
   }
 }

@@ -27,6 +27,8 @@ interface StreamMessage extends PictureMessage {
           .add(Type.WATCH, Watch.class)
           .add(Type.WATCH_APPLIED, WatchApplied.class)
           .add(Type.DIGEST, Digest.class)
+          .add(Type.RELEASE, Release.class)
+          .add(Type.RESUBSCRIBE, Resubscribe.class)
           .add(Type.OPEN, HandshakeMessage.Open.class)
           .add(Type.STARTED, HandshakeMessage.Started.class)
           .add(Type.CLOSE, HandshakeMessage.Close.class)
@@ -57,15 +59,14 @@ interface StreamMessage extends PictureMessage {
     ByteReader reader = new ByteReader(bytes);
     StreamMessage message = TABLE.readMessage(reader.readEnum(Type.values()), reader, shardCount);
     if (message instanceof HandshakeMessage.Resume resume) {
-      checkWatermarkCount(resume.watermarks(), shardCount);
+      checkCount(resume.watermarks(), shardCount);
     }
     return message;
   }
 
-  private static void checkWatermarkCount(List<Long> watermarks, int shardCount) {
-    if (watermarks.size() != shardCount) {
-      throw new MalformedDataException(
-          watermarks.size() + " watermarks for " + shardCount + " shards");
+  private static void checkCount(List<Long> values, int shardCount) {
+    if (values.size() != shardCount) {
+      throw new MalformedDataException(values.size() + " values for " + shardCount + " shards");
     }
   }
 
@@ -78,7 +79,7 @@ interface StreamMessage extends PictureMessage {
    */
   record Subscribe(int requestId, List<Integer> shards, List<Long> watermarks) implements Request {
     public Subscribe {
-      checkWatermarkCount(watermarks, shards.size());
+      checkCount(watermarks, shards.size());
     }
   }
 
@@ -127,4 +128,22 @@ interface StreamMessage extends PictureMessage {
    * at this point of the stream.
    */
   record Digest(int shard, long watermark, long digest) implements StreamMessage, OfShard {}
+
+  /**
+   * The states of the first {@code frameCount} frames with previews are saved. For each of {@code
+   * shards}, that holds for {@code lags} fewer frames. It can overtake other messages.
+   */
+  record Release(long frameCount, List<Integer> shards, List<Long> lags) implements StreamMessage {
+    public Release {
+      checkCount(lags, shards.size());
+    }
+
+    long getFrameCount(int shard) {
+      int index = shards.indexOf(shard);
+      return frameCount - (index < 0 ? 0 : lags.get(index));
+    }
+  }
+
+  /** The dictionary can have previews of {@code shard} that will never be saved. */
+  record Resubscribe(int shard) implements StreamMessage, OfShard {}
 }

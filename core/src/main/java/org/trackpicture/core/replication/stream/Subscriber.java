@@ -9,7 +9,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
@@ -30,12 +32,13 @@ final class Subscriber {
    */
   private static final int MAX_WATCHED_FILTER_COUNT = 1_024;
 
+  private final Clock clock;
+  private final RandomGenerator random;
   private final Counters counters;
+  private final ClusterSettings settings;
   private final Links links;
   private final ClusterView view;
   private final SourceMonitor sourceMonitor;
-  private final StreamFactory factory;
-  private final RandomGenerator random;
   private final Replica replica;
   private final RelaySelector relaySelector;
   private final SourceSelector sourceSelector;
@@ -53,22 +56,24 @@ final class Subscriber {
   private long rateSettledMillis = Long.MIN_VALUE;
 
   Subscriber(
+      Clock clock,
+      RandomGenerator random,
       Counters counters,
+      ClusterSettings settings,
       Links links,
       ClusterView view,
       SourceMonitor sourceMonitor,
-      StreamFactory factory,
-      RandomGenerator random,
       Replica replica) {
+    this.clock = clock;
+    this.random = random;
     this.counters = counters;
+    this.settings = settings;
     this.links = links;
     this.view = view;
     this.sourceMonitor = sourceMonitor;
-    this.factory = factory;
-    this.random = random;
     this.replica = replica;
-    relaySelector = factory.createRelaySelector();
-    sourceSelector = factory.createSourceSelector();
+    relaySelector = new RelaySelector(clock, counters, links, view);
+    sourceSelector = new SourceSelector(clock, links, view, random, replica);
     sourceIds = new int[replica.getShardCount()];
     Arrays.fill(sourceIds, NONE);
   }
@@ -201,11 +206,7 @@ final class Subscriber {
     if (backup != null && backup.stream.state == InboundStream.State.FENCED) {
       return;
     }
-    usedIds.stream()
-        .filter(peerId -> !streamsByPeer.containsKey(peerId))
-        .forEach(
-            peerId ->
-                addStream(factory.openInboundStream(peerId, random.nextLong() >>> Byte.SIZE)));
+    usedIds.stream().filter(peerId -> !streamsByPeer.containsKey(peerId)).forEach(this::openStream);
     streamsByPeer.forEach(
         (peerId, stream) ->
             stream.updateSubscriptions(
@@ -263,9 +264,25 @@ final class Subscriber {
       return;
     }
     if (backup == null) {
-      backup = factory.createBackupRequester(stream);
+      backup = new BackupRequester(links, replica, stream);
     }
     backup.runDueTasks(relaySelector.getBackupId());
+  }
+
+  private void openStream(int peerId) {
+    long epoch = random.nextLong() >>> Byte.SIZE;
+    links.sendMessage(peerId, new HandshakeMessage.Open(epoch));
+    addStream(
+        new InboundStream(
+            clock,
+            counters,
+            links,
+            view,
+            replica,
+            peerId,
+            epoch,
+            new RecordHistory(0),
+            new RecordApplier(clock, counters, settings, view, replica)));
   }
 
   private void addStream(InboundStream stream) {

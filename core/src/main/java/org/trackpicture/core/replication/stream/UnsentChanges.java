@@ -2,6 +2,7 @@ package org.trackpicture.core.replication.stream;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,8 +32,9 @@ import org.trackpicture.core.track.TrackState;
 final class UnsentChanges {
   /** Encoded states, and where their sweep ended. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Batch(byte[] encodedStates, int stateCount, Frame.@Nullable Cursor cursor) {
-    static final Batch EMPTY = new Batch(new byte[0], 0, null);
+  record Batch(
+      byte[] encodedStates, int stateCount, long previewTime, Frame.@Nullable Cursor cursor) {
+    static final Batch EMPTY = new Batch(new byte[0], 0, Frame.NO_PREVIEW, null);
   }
 
   private record Change(
@@ -43,30 +46,41 @@ final class UnsentChanges {
   private static final long MAX_QUEUE_DELAY_MILLIS = 500;
 
   // The load is the fraction of the link that every version would take, at its size in a sweep.
-  // From the
-  // first value the stream compacts, because headers and the sparse change sets of a queue need the
-  // rest.
-  // Up to the second, sweeps become rarer, so that change sets and frequent tracks do not fill the
-  // link.
+  // From the first value the stream compacts, because headers and the sparse change sets of a queue
+  // need the rest. Up to the second, sweeps become rarer, so that change sets and frequent tracks
+  // do not fill the link.
   private static final double BUSY_LOAD = 0.65;
-  private static final double FULL_LOAD = 0.95;
-  private static final long FULL_LOAD_INTERVAL_MILLIS = 500;
+  private static final double FULL_LOAD = 0.9;
+  private static final long FULL_LOAD_INTERVAL_MILLIS = 560;
 
   /** Holding shortens the backlog of a lasting overload, but delays the end of a temporary one. */
   private static final int HOLD_MILLIS_PER_OVERLOAD = 10_000;
 
+  // A track's change of sweep costs bits, so an overload ends at a lower load than it starts.
+  private static final double MIN_OVERLOAD = 1.6;
+  private static final double MIN_LASTING_OVERLOAD = 1.3;
+
   private final TrackEncoder encoder;
   private final IntFunction<@Nullable Subscription> subscriptionFinder;
+  private final Function<ReplicaEntry, @Nullable TrackState> previewFinder;
   private final ArrayDeque<Change> queue = new ArrayDeque<>();
   private final Backlog backlog = new Backlog();
   private final SizeEstimate queueEstimate = new SizeEstimate();
   private final SizeEstimate sweepEstimate = new SizeEstimate();
+
+  /** By the index of an entry, its probable slot, which saves a lookup by id. */
+  private int[] slotHints = {};
+
   private double load;
   private boolean isCompacting;
   private int changeCount;
   private long queueEmptiedMillis = AsOfTimes.NEVER_MILLIS;
 
-  UnsentChanges(TrackEncoder encoder, IntFunction<@Nullable Subscription> subscriptionFinder) {
+  UnsentChanges(
+      TrackEncoder encoder,
+      IntFunction<@Nullable Subscription> subscriptionFinder,
+      Function<ReplicaEntry, @Nullable TrackState> previewFinder) {
+    this.previewFinder = previewFinder;
     this.encoder = encoder;
     this.subscriptionFinder = subscriptionFinder;
   }
@@ -83,15 +97,33 @@ final class UnsentChanges {
   void updateLoad(long linkByteCount) {
     load = changeCount * sweepEstimate.getBytesPerState() / linkByteCount;
     changeCount = 0;
+    backlog.isOverloaded = load > (backlog.isOverloaded ? MIN_LASTING_OVERLOAD : MIN_OVERLOAD);
     backlog.setMaxHoldMillis((long) ((load - 1) * HOLD_MILLIS_PER_OVERLOAD));
   }
 
-  /**
-   * Must precede other calls for a track that is new, whose entry can have the index of a removed
-   * one.
-   */
-  void onTrackCreated(ReplicaEntry entry) {
-    backlog.clearWaitingIndex(entry);
+  /** {@code wasBusy} is the previous result, so that a load at the limit does not alternate. */
+  boolean isBusy(boolean wasBusy) {
+    return load > BUSY_LOAD * (wasBusy ? 1 : 1.1);
+  }
+
+  /** Lets a sweep take the preview of {@code entry}. */
+  void addPreview(ReplicaEntry entry, Priority priority, long nowMillis) {
+    int slot = findSlot(entry);
+    if (slot >= 0 && isCompacting && !entry.isDropped()) {
+      backlog.addPreview(entry, slot, priority, nowMillis);
+    }
+  }
+
+  private int findSlot(ReplicaEntry entry) {
+    if (entry.index >= slotHints.length) {
+      slotHints = Arrays.copyOf(slotHints, entry.index + entry.index / 4 + 1);
+    }
+    int slot = slotHints[entry.index];
+    if (slot < 0 || slot >= encoder.getSlotCount() || !entry.id.equals(encoder.getTrackId(slot))) {
+      slot = encoder.getSlot(entry.id);
+      slotHints[entry.index] = slot;
+    }
+    return slot;
   }
 
   /** Adds the version {@code state}, which {@code entry} has just received. */
@@ -124,11 +156,7 @@ final class UnsentChanges {
   }
 
   private void addToBacklog(ReplicaEntry entry, Priority priority, long sinceMillis) {
-    if (backlog.isKnownToWait(entry, priority)) {
-      return;
-    }
-
-    int slot = encoder.getSlot(entry.id);
+    int slot = findSlot(entry);
     if (!isLacked(entry, slot)) {
       backlog.removeQueuedEntry(entry);
       return;
@@ -162,7 +190,7 @@ final class UnsentChanges {
   @Nullable Batch takeDueBatch(
       int budgetBytes, long intervalMillis, long nowMillis, long clusterMillis) {
     isCompacting =
-        load > BUSY_LOAD
+        isBusy(true)
             || getOldestMillis(false) < nowMillis - MAX_QUEUE_DELAY_MILLIS
             || backlog.getOldestMillis(Priority::isBulk) != Long.MAX_VALUE;
     if (isCompacting) {
@@ -179,7 +207,8 @@ final class UnsentChanges {
     if (queue.size() < (nowMillis - queueEmptiedMillis < intervalMillis ? maxCount : 1)) {
       return null;
     }
-    Batch batch = encodeStates(takeVersions(maxCount, textBudget), 0, null, clusterMillis);
+    Batch batch =
+        encodeStates(takeVersions(maxCount, textBudget), 0, Frame.NO_PREVIEW, null, clusterMillis);
     queueEstimate.addFrame(batch.encodedStates().length, batch.stateCount());
     queueEmptiedMillis = queue.isEmpty() ? nowMillis : queueEmptiedMillis;
     return batch;
@@ -215,18 +244,23 @@ final class UnsentChanges {
     // Collected entries can share an id. A tombstone after a later state would free that one's
     // slot.
     Map<String, TrackState> statesById = new LinkedHashMap<>();
-    Consumer<ReplicaEntry> collector =
-        entry ->
+    Consumer<TrackState> collector =
+        state ->
             statesById.merge(
-                entry.id,
-                entry.getState(),
+                state.id(),
+                state,
                 BinaryOperator.maxBy(Comparator.comparingLong(TrackState::version)));
+    long previewTime = Frame.NO_PREVIEW;
     for (ReplicaEntry entry : selection.entries()) {
-      int slot = encoder.getSlot(entry.id);
-      if (isLacked(entry, slot)) {
-        collector.accept(entry);
+      int slot = findSlot(entry);
+      TrackState preview = selection.isSweep() && slot >= 0 ? previewFinder.apply(entry) : null;
+      if (preview != null && preview.version() > encoder.getLastVersion(slot)) {
+        collector.accept(preview);
+        previewTime = Math.min(previewTime, preview.observation().time());
+      } else if (isLacked(entry, slot)) {
+        collector.accept(entry.getState());
         if (!selection.isSweep()) {
-          backlog.releaseSlot(slot, entry, collector);
+          backlog.releaseSlot(slot, entry, waiting -> collector.accept(waiting.getState()));
         }
       }
     }
@@ -234,7 +268,13 @@ final class UnsentChanges {
     Backlog.Group group = selection.group();
     Frame.Cursor cursor =
         selection.isSweep() ? new Frame.Cursor(group.index, group.sweep.getCursorSlot()) : null;
-    Batch batch = encodeStates(states, group.getCodecGroup(), cursor, clusterMillis);
+    Batch batch =
+        encodeStates(
+            states,
+            group.getCodecGroup(),
+            previewTime,
+            cursor,
+            clusterMillis - selection.delayMillis());
     backlog.recordFrame(selection, batch.encodedStates().length, states.size());
     if (selection.isSweep()) {
       sweepEstimate.addFrame(batch.encodedStates().length, states.size());
@@ -243,11 +283,15 @@ final class UnsentChanges {
   }
 
   private Batch encodeStates(
-      List<TrackState> states, int codecGroup, Frame.@Nullable Cursor cursor, long clusterMillis) {
+      List<TrackState> states,
+      int codecGroup,
+      long previewTime,
+      Frame.@Nullable Cursor cursor,
+      long clusterMillis) {
     encoder.setGroup(codecGroup);
     return states.isEmpty()
         ? Batch.EMPTY
-        : new Batch(encoder.encodeFrame(states, clusterMillis), states.size(), cursor);
+        : new Batch(encoder.encodeFrame(states, clusterMillis), states.size(), previewTime, cursor);
   }
 
   /** Frees {@code slot}; see {@link TrackEncoder#freeSlot}. */

@@ -44,6 +44,7 @@ final class WatchedFilters {
   private Set<TrackFilter> narrowFilters = Set.of();
   private FilterIndex narrowIndex = new FilterIndex(List.of());
   private FilterIndex wideIndex = narrowIndex;
+  private boolean watchesAll;
   private long nextRebalanceMillis;
 
   /** A picture that grows to this size is sampled again at once. */
@@ -53,9 +54,14 @@ final class WatchedFilters {
     return filters;
   }
 
+  boolean watchesAll() {
+    return watchesAll;
+  }
+
   /** The filters apply from the next {@link #rebalanceIfDue}. */
   void setFilters(List<TrackFilter> newFilters) {
     filters = newFilters;
+    watchesAll = filters.contains(TrackFilter.ALL);
     nextRebalanceMillis = Long.MIN_VALUE;
   }
 

@@ -69,7 +69,7 @@ class RelayTest {
     Subscription subscription = new Subscription(0, 0, 0);
     subscription.state = Subscription.State.COMPARING;
     TrackEncoder encoder = new TrackEncoder(Precision.STANDARD);
-    UnsentChanges unsent = new UnsentChanges(encoder, shard -> subscription);
+    UnsentChanges unsent = new UnsentChanges(encoder, shard -> subscription, entry -> null);
     ShardScanner scanner = new ShardScanner(replica, encoder, unsent, new WatchedFilters());
     scanner.restartScan(subscription, Subscription.State.COMPARING);
 

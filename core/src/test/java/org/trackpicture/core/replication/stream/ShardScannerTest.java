@@ -27,7 +27,7 @@ class ShardScannerTest {
         new ShardScanner(
             replica,
             encoder,
-            new UnsentChanges(encoder, unused -> subscription),
+            new UnsentChanges(encoder, unused -> subscription, entry -> null),
             new WatchedFilters());
 
     scanner.restartScan(subscription, Subscription.State.COMPARING);

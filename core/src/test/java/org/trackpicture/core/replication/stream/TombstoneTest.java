@@ -185,7 +185,7 @@ class TombstoneTest {
     applier.onBegin(new StreamMessage.Begin(1, List.of(shard.shard)));
     applier.onFrame(
         new FrameFormat(FakeCluster.SHARD_COUNT)
-            .writeFrame(new Frame(progress, progress, encodedStates)),
+            .writeFrame(new Frame(progress, progress, Frame.NO_PREVIEW, encodedStates)),
         true);
 
     assertThat(replica.getShard(shard.shard).getStates())

@@ -24,7 +24,7 @@ class UnsentChangesTest {
     TrackEncoder encoder = new TrackEncoder(Precision.STANDARD);
     encoder.seedTrack(live);
     Subscription subscription = new Subscription(shard, 0, 0);
-    UnsentChanges unsent = new UnsentChanges(encoder, unused -> subscription);
+    UnsentChanges unsent = new UnsentChanges(encoder, unused -> subscription, entry -> null);
     if (isCompacted) {
       unsent.addEntry(replica.findEntry("a"), Priority.WIDE, 0);
     } else {
