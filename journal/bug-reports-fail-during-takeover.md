@@ -1,6 +1,6 @@
 # Valid reports fail while a lost post is replaced
 
-K71 and K73. Found by the project's own fault tests. Fixed up to a documented limit.
+K71 and K73. Found by the project's own fault tests. Partly fixed.
 
 **How it shows.** A busy shard fails 15% of its reports in the 8 s after its standby is lost. The loss of one post with little
 delay interrupts 31% of all reports for 1.7 to 3.6 s.
@@ -22,7 +22,7 @@ to 8, but leaves the server 0.1 s of the 5 s within which it must answer. Both w
 **Fix.** Two changes of [replica groups](replica-groups.md#shorter-stalls) lowered the failed reports from 1,683 (measured with the first) to 5: what the
 remaining members hold is saved with the grant, and the member that holds the highest ballot runs the vote.
 
-**The limit.** The five belong to shards whose owner or second standby was the lost post. [Guarantees](../docs/guarantees.md#what-does-not-hold) has the
+**Still open.** The five belong to shards whose owner or second standby was the lost post. [Guarantees](../docs/guarantees.md#what-does-not-hold) has the
 arithmetic. Two further designs were calculated for hops of 0.6 s, and not built:
 
 | Design | Result |
@@ -30,7 +30,9 @@ arithmetic. Two further designs were calculated for hops of 0.6 s, and not built
 | The ingress resends as soon as the owner is overdue, and the successor sequences during the vote | A report that arrives as its owner dies gets its result after 4.5 s with no processing time, which is the deadline itself. |
 | Any two members may use the first ballot together | The second standby's loss needs one phase. But every vote then waits for the later of two detectors: with a geostationary owner and near standbys, 1.75 s in place of 1.3 s. |
 
-`unknown` within 5 s breaks no promise, so this is no longer a known issue. These reports still fail.
+**Undone.** The issue was closed as a physical limit for a while. The independent test objected: the second standby's case is a trade-off, and only the
+original test has a load.
 
-**Test.** `ResultLimitTest.onlyReportsOnTheirWayToALostMemberEndUnknown` replaces the expected failure. It allows no refusal, and `unknown` only in the window
-that the arithmetic gives for each role, which is empty for the first standby. `busyShardRefusesNoReportWhileItsStandbyIsReplaced` covers the backlog.
+**Tests.** `ResultLimitTest.noReportFailsWhileALostPostIsReplaced` has the original assertion, and is an expected failure.
+`onlyReportsOnTheirWayToALostMemberEndUnknown` allows `unknown` only in the window that the arithmetic gives for each role, which is empty for the first
+standby. `busyShardRefusesNoReportWhileItsStandbyIsReplaced` covers the backlog.

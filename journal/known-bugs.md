@@ -48,7 +48,7 @@ Each linked file names the bug's test.
 | K60 | Open | [unpublished-updates](bug-unpublished-updates.md) |
 | K68 | Fixed in the simulator; `chaos` on 24 posts still has [other or the same stalls](figures-before-0.4.0.md) | [cut-off-radios-keep-offering](bug-cut-off-radios-keep-offering.md) |
 | K69 | Open | [restarted-radio-lags](bug-restarted-radio-lags.md) |
-| K71, K73 | Fixed up to a documented limit | [reports-fail-during-takeover](bug-reports-fail-during-takeover.md) |
+| K71, K73 | Open | [reports-fail-during-takeover](bug-reports-fail-during-takeover.md) |
 | K81, K94 | Fixed | The guarantees refer to the known issues, and the README's figures are the product's. |
 | K85 to K88 | Restored | What the system cannot pass is expected to fail. |
 | K82 to K84, K89 to K92 | Made stricter, with the stated exceptions | [weak-checkers](bug-weak-checkers.md), [standby-lag-too-low](bug-standby-lag-too-low.md) |

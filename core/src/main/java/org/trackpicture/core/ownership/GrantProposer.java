@@ -182,6 +182,15 @@ final class GrantProposer {
                     receiver.postId(), new ProposalNotice(proposal, receiver.equals(delegate))));
   }
 
+  /** A delegate tells the named posts of its vote. One that lacks processor time is still heard. */
+  boolean isDelegateSilent() {
+    return foreignProposal == null
+        && Objects.requireNonNull(ownProposal)
+            .getMembers()
+            .contains(membership.getLocalIncarnation())
+        && clock.getMonotonicMillis() - ownProposalMillis > TimeBase.ROUND_TRIP_BOUND_MILLIS;
+  }
+
   boolean isDelegateOverdue() {
     return delegate != null
         && clock.getMonotonicMillis() - ownProposalMillis > TimeBase.VOTE_BOUND_MILLIS;

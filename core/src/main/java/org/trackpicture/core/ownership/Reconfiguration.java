@@ -256,14 +256,19 @@ final class Reconfiguration {
         || proposer.isDelegateOverdue()
         || proposer.findDelegatedProposal() != null) {
       Grant proposal = Objects.requireNonNull(proposer.getOwnProposal());
-      List<Incarnation> group = new ArrayList<>(proposal.getMembers());
+      // A grant that only removes a standby saves the waiting updates at once.
+      boolean onlyRemoves =
+          owner != null
+              && verdicts.containsValue(Verdict.FAILED)
+              && verdicts.containsValue(Verdict.HEALTHY);
+      List<Incarnation> group = new ArrayList<>((onlyRemoves ? grant : proposal).getMembers());
       if (group.removeIf(named -> verdicts.get(named) == Verdict.FAILED)
           && !group.contains(local)) {
         group.add(0, local);
       }
-      proposer.runVote(
-          group.size() < 2 ? proposal : proposer.createProposal(group, proposal.reason()));
-    } else if (verdict == Verdict.SUSPECT) {
+      Grant.Reason reason = onlyRemoves ? Grant.Reason.STANDBY_REPLACEMENT : proposal.reason();
+      proposer.runVote(group.size() < 2 ? proposal : proposer.createProposal(group, reason));
+    } else if (verdict == Verdict.SUSPECT || proposer.isDelegateSilent()) {
       prepareVote(local);
     }
   }

@@ -119,4 +119,20 @@ class ResultLimitTest {
         .as("times of the unsaved reports, relative to the loss")
         .allMatch(millis -> millis >= fromMillis && millis < untilMillis);
   }
+
+  @Test
+  @ExpectedFailure(bug = "reports-fail-during-takeover", message = "failed reports")
+  void noReportFailsWhileALostPostIsReplaced() {
+    LoadedCluster loaded =
+        startCluster(createLinks(new LinkClass("narrow", 2_000, 300, 0.005), 4, 0), 100, 1);
+    int shard = loaded.addBusyShard(6_000, 6_000, 1);
+    loaded.runForMillis(8_000);
+
+    loaded.startWindow(8_000);
+    loaded.cluster.getMachine(loaded.cluster.getGrant(shard).standby().postId()).crashProcess();
+    loaded.runForMillis(8_000);
+
+    ResultCounts results = loaded.getResultCounts(loaded.cluster.getMachine(0));
+    assertThat(results.getTotalCount() - results.acceptedCount).as("failed reports").isZero();
+  }
 }
