@@ -8,6 +8,11 @@
   </parent>
   <artifactId>trackpicture-core</artifactId>
 
+  <properties>
+    <!-- Nearly all of these tests are simulations, each of which needs one core. -->
+    <forkCount>0.375C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.agrona</groupId>
