@@ -4,20 +4,13 @@ import static org.trackpicture.core.codec.Quantizers.combineContexts;
 import static org.trackpicture.core.codec.Quantizers.toBit;
 import static org.trackpicture.core.codec.Quantizers.toOctave;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.trackpicture.core.track.Accuracy;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * Codes an accuracy. The tracks of one sensor share it, so a recent one costs its index in a table.
  * A new one is coded as decimal differences from the track's previous one.
  */
-final class AccuracyCoder implements LearnedState {
+final class AccuracyCoder {
   static final int VARIABLE_COUNT = 2;
   static final int HISTORY_CLASS_COUNT = 8;
 
@@ -47,40 +40,16 @@ final class AccuracyCoder implements LearnedState {
   private final TrackVariables track;
   private final ValueModel model;
   private final int capacity;
-  private final List<Accuracy> accuracies = new ArrayList<>();
-  private final Map<Accuracy, Integer> indexByAccuracy = new HashMap<>();
-
-  /** The entries are replaced in turn. */
-  private int nextIndex;
-
-  private int lastIndex;
+  private final ValueTable<Accuracy> accuracies;
+  private final int[] lastIndex;
 
   AccuracyCoder(StreamState stream) {
     this.stream = stream;
     track = stream.variables;
     model = stream.createModel();
     capacity = stream.model == StreamState.Model.SMALL ? SMALL_CAPACITY : CAPACITY;
-    stream.learnedStates.add(this);
-  }
-
-  @Override
-  public void writeTo(ByteWriter writer) {
-    writer
-        .writeUnsigned(nextIndex)
-        .writeUnsigned(lastIndex)
-        .writeList(accuracies, Accuracy::writeTo);
-  }
-
-  @Override
-  public void readFrom(ByteReader reader) {
-    nextIndex = reader.readUnsignedInt();
-    lastIndex = reader.readUnsignedInt();
-    accuracies.addAll(reader.readList(Accuracy::readFrom));
-    if (nextIndex > accuracies.size()) {
-      throw new MalformedDataException(
-          "nextIndex " + nextIndex + " exceeds " + accuracies.size() + " accuracies");
-    }
-    accuracies.forEach(accuracy -> indexByAccuracy.put(accuracy, indexByAccuracy.size()));
+    accuracies = new ValueTable<>(stream, capacity - 1, Accuracy::writeTo, Accuracy::readFrom);
+    lastIndex = stream.createLearnedArray(1, 0);
   }
 
   /** Returns whether the selected track has had another accuracy, as from a second sensor. */
@@ -105,13 +74,13 @@ final class AccuracyCoder implements LearnedState {
       return codeAccuracy(
           accuracy, previous, -1 - toBit(Double.isNaN(previous.altitudeMetres())), 0);
     }
-    int previousIndex = findOrAddIndex(previous);
+    int previousIndex = accuracies.findOrAddIndex(previous);
     int alternateIndex = track.getVariable(ALTERNATE) - 1;
     track.setVariable(ALTERNATE, previousIndex + 1);
     if (alternateIndex >= 0
         && selectField(Field.IS_ALTERNATE, getHistoryClass())
-            .codeFlag(accuracy.equals(getAccuracy(alternateIndex)))) {
-      return getAccuracy(alternateIndex);
+            .codeFlag(accuracy.equals(accuracies.useValue(alternateIndex)))) {
+      return accuracies.useValue(alternateIndex);
     }
     return codeAccuracy(accuracy, previous, -1, previousIndex);
   }
@@ -122,23 +91,23 @@ final class AccuracyCoder implements LearnedState {
     if (stream.model != StreamState.Model.SMALL) {
       model.addContexts(
           combineContexts(sensorClass, context),
-          combineContexts(context < 0 ? -1 : lastIndex, context));
+          combineContexts(context < 0 ? -1 : lastIndex[0], context));
     }
-    // The last symbol stands for a new accuracy.
+    // The last symbol, which has the bits of -1, stands for a new accuracy.
     int index =
-        stream.coder.isEncoding() ? indexByAccuracy.getOrDefault(accuracy, capacity - 1) : 0;
+        stream.coder.isEncoding() ? accuracies.findIndex(accuracy) : 0;
     index = model.codeSymbol(index, Integer.numberOfTrailingZeros(capacity));
     if (index == capacity - 1) {
       index =
-          findOrAddIndex(
+          accuracies.findOrAddIndex(
               new Accuracy(
                   codeValue(0, accuracy.horizontalMetres(), previous.horizontalMetres()),
                   codeValue(1, accuracy.altitudeMetres(), previous.altitudeMetres()),
                   codeValue(2, accuracy.speedMetresPerSecond(), previous.speedMetresPerSecond()),
                   codeValue(3, accuracy.courseDegrees(), previous.courseDegrees())));
     }
-    lastIndex = index;
-    return getAccuracy(index);
+    lastIndex[0] = index;
+    return accuracies.useValue(index);
   }
 
   private double codeValue(int valueIndex, double value, double previous) {
@@ -160,29 +129,6 @@ final class AccuracyCoder implements LearnedState {
         base
             + unit
                 * selectField(Field.DIFFERENCE, toOctave(base / unit) / 2).codeSigned(difference));
-  }
-
-  private Accuracy getAccuracy(int index) {
-    if (index >= accuracies.size()) {
-      throw new MalformedDataException(
-          "accuracy index " + index + " is not less than " + accuracies.size());
-    }
-    return accuracies.get(index);
-  }
-
-  private int findOrAddIndex(Accuracy accuracy) {
-    Integer knownIndex = indexByAccuracy.putIfAbsent(accuracy, nextIndex);
-    if (knownIndex != null) {
-      return knownIndex;
-    }
-    int index = nextIndex;
-    if (index == accuracies.size()) {
-      accuracies.add(accuracy);
-    } else {
-      indexByAccuracy.remove(accuracies.set(index, accuracy));
-    }
-    nextIndex = (index + 1) % (capacity - 1);
-    return index;
   }
 
   private ValueModel selectField(Field field, int context) {

@@ -19,7 +19,6 @@ import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Lineage;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.wire.MalformedDataException;
-import org.trackpicture.core.wire.PackedCodec;
 
 /** Codes the attributes of a new track, or those of a known track after a change. */
 final class AttributeCoder {
@@ -66,10 +65,8 @@ final class AttributeCoder {
   private final TextCoder sharedTextCoder;
   private final FactsCoder factsCoder;
   private final RangeCoder coder;
-  private final RecordCoder<Quality> wholeQualityCoder;
-  private final RecordCoder<Decisions> decisionsCoder;
-  private final RecordCoder<List<Conflict>> conflictsCoder;
-  private final RecordCoder<List<Alert>> alertsCoder;
+  private final RecordCoder sharedRecordCoder;
+  private final RecordCoder recordCoder;
 
   AttributeCoder(StreamState stream, AccuracyCoder accuracyCoder) {
     this.accuracyCoder = accuracyCoder;
@@ -78,33 +75,9 @@ final class AttributeCoder {
     // Labels and decisions are mostly unique, and would evict the values that many tracks share.
     sharedTextCoder = new TextCoder(stream, false);
     coder = stream.coder;
-    int context = DOMAINS.length;
-
-    wholeQualityCoder =
-        new RecordCoder<>(coder, sharedTextCoder, context + 1, Quality::writeTo, Quality::readFrom);
-    decisionsCoder =
-        new RecordCoder<>(
-            coder,
-            labelCoder,
-            context,
-            PackedCodec::write,
-            reader -> PackedCodec.read(reader, Decisions.class));
-    conflictsCoder =
-        new RecordCoder<>(
-            coder,
-            labelCoder,
-            context + 1,
-            (conflicts, writer) -> writer.writeList(conflicts, PackedCodec::write),
-            reader ->
-                List.copyOf(reader.readList(input -> PackedCodec.read(input, Conflict.class))));
-    alertsCoder =
-        new RecordCoder<>(
-            coder,
-            labelCoder,
-            context + 2,
-            (alerts, writer) -> writer.writeList(alerts, PackedCodec::write),
-            reader -> reader.readList(input -> PackedCodec.read(input, Alert.class)));
-    factsCoder = new FactsCoder(stream, labelCoder, sharedTextCoder, context + 3);
+    sharedRecordCoder = new RecordCoder(coder, sharedTextCoder);
+    recordCoder = new RecordCoder(coder, labelCoder);
+    factsCoder = new FactsCoder(stream, labelCoder, sharedTextCoder, DOMAINS.length + 3);
   }
 
   /**
@@ -164,10 +137,10 @@ final class AttributeCoder {
             values,
             (rareMask & CONFLICTS_CHANGED) == 0
                 ? previous.view().conflicts()
-                : conflictsCoder.codeRecord(attributes.view().conflicts()),
+                : recordCoder.codeList(attributes.view().conflicts(), Conflict.class, DOMAINS.length + 1),
             (mask & DECISIONS_CHANGED) == 0
                 ? previous.decisions()
-                : decisionsCoder.codeRecord(attributes.decisions()),
+                : recordCoder.codeRecord(attributes.decisions(), Decisions.class, DOMAINS.length),
             (rareMask & ALERTS_CHANGED) == 0 ? previous.alerts() : codeAlerts(attributes.alerts()));
     return new Attributes(
         view,
@@ -207,8 +180,8 @@ final class AttributeCoder {
 
   private List<Alert> codeAlerts(List<Alert> alerts) {
     List<Alert> coded = new ArrayList<>();
-    for (Alert alert :
-        alertsCoder.codeRecord(alerts.stream().map(shown -> shown.withDetail("")).toList())) {
+    List<Alert> shortAlerts = alerts.stream().map(shown -> shown.withDetail("")).toList();
+    for (Alert alert : recordCoder.codeList(shortAlerts, Alert.class, DOMAINS.length + 2)) {
       coded.add(
           alert.withDetail(
               factsCoder.codeDetail(coder.isEncoding() ? alerts.get(coded.size()).detail() : "")));
@@ -259,14 +232,13 @@ final class AttributeCoder {
   private Quality codeQuality(Quality quality, Quality previous, int domain, int idClass) {
     if (selectPart(Part.QUALITY, 0)
         .codeFlag(!quality.equals(quality.toStoredForm()) || !quality.cotDetail().isEmpty())) {
-      return wholeQualityCoder.codeRecord(quality);
+      return codeWholeQuality(quality);
     }
     Accuracy accuracy =
         accuracyCoder.codeAccuracy(quality.accuracy(), previous.accuracy(), domain, idClass);
     // A track's first validity is often that of other tracks; a later one is near its previous one.
     if (previous.equals(Quality.NONE)) {
-      return wholeQualityCoder
-          .codeRecord(quality.withAccuracy(Accuracy.NONE))
+      return codeWholeQuality(quality.withAccuracy(Accuracy.NONE))
           .withAccuracy(accuracy);
     }
     return new Quality(
@@ -275,6 +247,10 @@ final class AttributeCoder {
         selectPart(Part.QUALITY, 2).codeFlag(quality.isPressureAltitude()),
         selectPart(Part.QUALITY, 3).codeFlag(quality.isUndated()),
         "");
+  }
+
+  private Quality codeWholeQuality(Quality quality) {
+    return sharedRecordCoder.codeValue(quality, Quality::writeTo, Quality::readFrom, DOMAINS.length + 1);
   }
 
   private long codeDifference(int context, long value, long previous) {

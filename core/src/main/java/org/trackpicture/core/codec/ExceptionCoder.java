@@ -37,7 +37,7 @@ final class ExceptionCoder {
   private final TrackDictionary dictionary;
   private final AccuracyCoder accuracyCoder;
   private final OwnershipCoder ownershipCoder;
-  private final FlagModel exceptionalModel;
+  private final int[] flagWeights;
   private final ValueModel model;
 
   /** Those of the previous update. Drops and changes of owner come in runs. */
@@ -48,10 +48,7 @@ final class ExceptionCoder {
     this.accuracyCoder = accuracyCoder;
     this.ownershipCoder = ownershipCoder;
     dictionary = stream.dictionary;
-    exceptionalModel =
-        new FlagModel(
-            stream,
-            AccuracyCoder.HISTORY_CLASS_COUNT << (CAUSE_BITS + ObservationFields.FIELD_MASK_BITS));
+    flagWeights = stream.createLearnedArray(AccuracyCoder.HISTORY_CLASS_COUNT << (CAUSE_BITS + ObservationFields.FIELD_MASK_BITS), 0);
     model = stream.createModel();
     lastExceptions = stream.createLearnedArray(1, 0);
   }
@@ -71,7 +68,7 @@ final class ExceptionCoder {
             | toBit(lastExceptions[0] != 0) << 2;
     int context =
         (historyClass << ObservationFields.FIELD_MASK_BITS | fieldMask) << CAUSE_BITS | causes;
-    if (!exceptionalModel.codeFlag(context, exceptions != 0)) {
+    if (Logistic.codeBit(stream.coder, flagWeights, context, toBit(exceptions != 0)) == 0) {
       exceptions = 0;
     } else if (model
         .selectContext(combineContexts(-1, historyClass << CAUSE_BITS | causes))

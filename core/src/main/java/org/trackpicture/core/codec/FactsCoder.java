@@ -19,7 +19,6 @@ import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.wire.MalformedDataException;
-import org.trackpicture.core.wire.PackedCodec;
 
 /**
  * Codes the facts that a version carries. Nearly all follow from its view, its observation and the
@@ -58,7 +57,8 @@ final class FactsCoder {
   private final TextCoder uniqueTextCoder;
   private final TextCoder sharedTextCoder;
   private final MergeCoder mergeCoder;
-  private final RecordCoder<TrackFacts> remainderCoder;
+  private final RecordCoder remainderCoder;
+  private final int textContext;
 
   FactsCoder(
       StreamState stream, TextCoder uniqueTextCoder, TextCoder sharedTextCoder, int textContext) {
@@ -68,13 +68,8 @@ final class FactsCoder {
     this.uniqueTextCoder = uniqueTextCoder;
     this.sharedTextCoder = sharedTextCoder;
     mergeCoder = new MergeCoder(stream, uniqueTextCoder);
-    remainderCoder =
-        new RecordCoder<>(
-            stream.coder,
-            uniqueTextCoder,
-            textContext,
-            PackedCodec::write,
-            reader -> PackedCodec.read(reader, TrackFacts.class));
+    remainderCoder = new RecordCoder(stream.coder, uniqueTextCoder);
+    this.textContext = textContext;
   }
 
   /**
@@ -267,7 +262,7 @@ final class FactsCoder {
     TrackFacts coded =
         remainderCoder.codeRecord(
             actual.withEvents(
-                actual.events().stream().map(event -> event.withDetail("")).toList()));
+                actual.events().stream().map(event -> event.withDetail("")).toList()), TrackFacts.class, textContext);
     List<Event> events = new ArrayList<>();
     for (Event event : coded.events()) {
       events.add(

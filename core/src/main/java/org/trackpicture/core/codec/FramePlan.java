@@ -22,6 +22,7 @@ final class FramePlan {
 
   static final FramePlan EMPTY = new FramePlan(List.of(), new TrackDictionary(null));
 
+  private static final int MAX_TIME_SAMPLE_COUNT = 16;
   private static final TrackState PLACEHOLDER =
       new TrackState("", 0, 0, 0, new Observation(0, 0, 0, 0, 0, 0), Attributes.NONE, false);
 
@@ -125,11 +126,11 @@ final class FramePlan {
   }
 
   /** Returns the 7/8 quantile of the times, which a few wrong sensor clocks do not move. */
-  long estimateFrameTime(long previousFrameTime, int maxSampleCount) {
+  long estimateFrameTime(long previousFrameTime) {
     if (times.length == 0) {
       return previousFrameTime;
     }
-    long[] samples = new long[Math.min(times.length, maxSampleCount)];
+    long[] samples = new long[Math.min(times.length, MAX_TIME_SAMPLE_COUNT)];
     Arrays.setAll(samples, index -> times[(int) ((long) index * times.length / samples.length)]);
     Arrays.sort(samples);
     return samples[samples.length * 7 / 8];

@@ -3,27 +3,24 @@ package org.trackpicture.core.codec;
 import static org.trackpicture.core.codec.Quantizers.combineContexts;
 import static org.trackpicture.core.codec.Quantizers.toOctave;
 
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import org.trackpicture.core.codec.TextTemplate.Format;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * Codes ids or labels as a prefix and a trailing number, such as {@code kestrel/} and 4711. A
  * recent prefix costs its index in a table; a new one is coded by character.
  */
-final class TextCoder implements LearnedState {
+final class TextCoder {
   private static final int INDEX_BITS = 8;
 
   // The indexes of the two digits of a UUID that are not random.
   private static final int UUID_VERSION_INDEX = 14;
   private static final int UUID_VARIANT_INDEX = 19;
+
+  // The offsets of the variables.
+  private static final int LAST_INDEX = 0;
+  private static final int LAST_DIFFERENCE_CLASS = 1;
+  private static final int FIRST_NUMBER = 2;
 
   private final RangeCoder coder;
   private final boolean codesDifferences;
@@ -32,13 +29,10 @@ final class TextCoder implements LearnedState {
   private final ValueModel numberModel;
   private final ValueModel characterModel;
 
-  /** In order of last use, so that the first entry is the one to replace. */
-  private final Map<TextTemplate, Integer> indexByTemplate = new LinkedHashMap<>(16, 0.75f, true);
+  private final ValueTable<TextTemplate> templates;
 
-  private final List<TextTemplate> templates = new ArrayList<>();
-  private final List<Long> lastNumbers = new ArrayList<>();
-  private int lastIndex = -1;
-  private int lastDifferenceClass;
+  /** The variables above, and then the high and the low half of each template's last number. */
+  private final int[] variables;
 
   /** {@code codesDifferences} suits sorted text: a number is coded relative to its predecessor. */
   TextCoder(StreamState stream, boolean codesDifferences) {
@@ -48,39 +42,13 @@ final class TextCoder implements LearnedState {
     numberModel = stream.createModel();
     characterModel = stream.createModel();
     hasSmallModels = stream.model == StreamState.Model.SMALL;
-    stream.learnedStates.add(this);
-  }
-
-  @Override
-  public void writeTo(ByteWriter writer) {
-    writer
-        .writeUnsigned(lastIndex + 1L)
-        .writeUnsigned(lastDifferenceClass)
-        .writeList(templates, TextTemplate::writeTo)
-        .writeList(lastNumbers, (number, output) -> output.writeSigned(number))
-        .writeList(indexByTemplate.values(), (index, output) -> output.writeByte(index));
-  }
-
-  @Override
-  public void readFrom(ByteReader reader) {
-    lastIndex = reader.readUnsignedInt() - 1;
-    lastDifferenceClass = reader.readUnsignedInt();
-    templates.addAll(reader.readList(TextTemplate::readFrom));
-    lastNumbers.addAll(reader.readList(ByteReader::readSigned));
-    reader.readList(ByteReader::readByte).stream()
-        .filter(index -> index < templates.size())
-        .forEach(index -> indexByTemplate.put(templates.get(index), index));
-    if (lastIndex >= templates.size()
-        || lastNumbers.size() != templates.size()
-        || indexByTemplate.size() != templates.size()) {
-      throw new MalformedDataException(
-          "the table of " + templates.size() + " prefixes is inconsistent");
-    }
+    templates = new ValueTable<>(stream, 1 << INDEX_BITS, TextTemplate::writeTo, TextTemplate::readFrom);
+    variables = stream.createLearnedArray(FIRST_NUMBER + (codesDifferences ? 2 << INDEX_BITS : 0), 0);
   }
 
   /** Returns the table index of the prefix that was coded last. */
   int getLastIndex() {
-    return lastIndex;
+    return variables[LAST_INDEX];
   }
 
   /** As {@link #codeText}, for a text that many tracks share. */
@@ -90,8 +58,7 @@ final class TextCoder implements LearnedState {
   }
 
   String codeText(String text, int context) {
-    int index = codeTemplate(TextTemplate.parseText(text), context);
-    TextTemplate template = templates.get(index);
+    TextTemplate template = codeTemplate(TextTemplate.parseText(text), context);
     if (template.format() == Format.NONE) {
       return template.prefix();
     }
@@ -104,13 +71,13 @@ final class TextCoder implements LearnedState {
             ? Long.parseLong(text, template.prefix().length(), text.length(), radix)
             : 0;
     if (codesDifferences) {
-      long difference =
-          numberModel
-              .selectContext(radix, index, combineContexts(radix, lastDifferenceClass))
-              .codeSigned(number - lastNumbers.get(index));
-      lastDifferenceClass = toOctave(difference);
-      number = lastNumbers.get(index) + difference;
-      lastNumbers.set(index, number);
+      int offset = FIRST_NUMBER + 2 * getLastIndex();
+      long lastNumber = (long) variables[offset] << 32 | Integer.toUnsignedLong(variables[offset + 1]);
+      numberModel.selectContext(radix, getLastIndex(), combineContexts(radix, variables[LAST_DIFFERENCE_CLASS]));
+      number = lastNumber + numberModel.codeSigned(number - lastNumber);
+      variables[LAST_DIFFERENCE_CLASS] = toOctave(number - lastNumber);
+      variables[offset] = (int) (number >> 32);
+      variables[offset + 1] = (int) number;
     } else {
       number = numberModel.selectContext(combineContexts(radix, context)).codeUnsigned(number);
     }
@@ -145,45 +112,24 @@ final class TextCoder implements LearnedState {
     return result.toString();
   }
 
-  private int codeTemplate(TextTemplate template, int context) {
-    int index = coder.isEncoding() ? indexByTemplate.getOrDefault(template, -1) : -1;
-    if (lastIndex >= 0
-        && codesDifferences
-        && templateModel.selectContext(combineContexts(0, context)).codeFlag(index == lastIndex)) {
-      return lastIndex;
+  private TextTemplate codeTemplate(TextTemplate template, int context) {
+    int index = coder.isEncoding() ? templates.findIndex(template) : -1;
+    if (codesDifferences && selectField(0, context).codeFlag(index == getLastIndex())) {
+      return templates.useValue(getLastIndex());
     }
-    if (templateModel.selectContext(combineContexts(1, context)).codeFlag(index >= 0)) {
-      lastIndex =
-          templateModel.selectContext(combineContexts(2, context)).codeSymbol(index, INDEX_BITS);
-      if (lastIndex >= templates.size()) {
-        throw new MalformedDataException(
-            "prefix index " + lastIndex + " is not less than " + templates.size());
-      }
-    } else {
-      Format format =
-          Format.values()[
-              templateModel
-                      .selectContext(combineContexts(3, context))
-                      .codeSymbol(template.format().ordinal(), 3)
-                  % Format.values().length];
-      lastIndex = addTemplate(new TextTemplate(codeCharacters(template.prefix()), format));
+    if (selectField(1, context).codeFlag(index >= 0)) {
+      variables[LAST_INDEX] = selectField(2, context).codeSymbol(index, INDEX_BITS);
+      return templates.useValue(getLastIndex());
     }
-    indexByTemplate.put(templates.get(lastIndex), lastIndex);
-    return lastIndex;
+    int ordinal = selectField(3, context).codeSymbol(template.format().ordinal(), 3);
+    Format format = Format.values()[ordinal % Format.values().length];
+    TextTemplate result = new TextTemplate(codeCharacters(template.prefix()), format);
+    variables[LAST_INDEX] = templates.findOrAddIndex(result);
+    return result;
   }
 
-  private int addTemplate(TextTemplate template) {
-    if (templates.size() < 1 << INDEX_BITS) {
-      templates.add(template);
-      lastNumbers.add(0L);
-      return templates.size() - 1;
-    }
-    Iterator<Integer> indexes = indexByTemplate.values().iterator();
-    int index = indexes.next();
-    indexes.remove();
-    templates.set(index, template);
-    lastNumbers.set(index, 0L);
-    return index;
+  private ValueModel selectField(int field, int context) {
+    return templateModel.selectContext(combineContexts(field, context));
   }
 
   /** Codes UTF-16 code units, so that any string survives. Symbol 0 ends it and 1 is an escape. */

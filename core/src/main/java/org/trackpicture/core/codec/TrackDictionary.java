@@ -120,12 +120,20 @@ final class TrackDictionary {
 
   /** Returns what {@link #fromTracks} makes of this dictionary's states, without creating those. */
   TrackDictionary createSortedCopy() {
-    int[] slots = sortSlots();
+    return copySlots(sortSlots());
+  }
+
+  TrackDictionary createCopy() {
+    TrackDictionary copy = copySlots(IntStream.range(0, slotCount).toArray());
+    copy.freeSlots.or(freeSlots);
+    return copy;
+  }
+
+  private TrackDictionary copySlots(int[] slots) {
     TrackDictionary copy = new TrackDictionary(shardMap);
     copy.setCapacity(slots.length);
     for (int slot : slots) {
-      System.arraycopy(
-          records, slot * RECORD_SIZE, copy.records, copy.slotCount * RECORD_SIZE, RECORD_SIZE);
+      System.arraycopy(records, slot * RECORD_SIZE, copy.records, copy.slotCount * RECORD_SIZE, RECORD_SIZE);
       copy.ids[copy.slotCount] = ids[slot];
       copy.attributesBySlot[copy.slotCount++] = attributesBySlot[slot];
     }
@@ -371,16 +379,5 @@ final class TrackDictionary {
 
   private static long packInts(int high, int low) {
     return (long) high << 32 | (low & LOW_HALF);
-  }
-
-  /** Returns an independent copy of the slots. */
-  TrackDictionary createCopy() {
-    TrackDictionary copy = new TrackDictionary(shardMap);
-    copy.freeSlots.or(freeSlots);
-    copy.records = Arrays.copyOf(records, slotCount * RECORD_SIZE);
-    copy.ids = Arrays.copyOf(ids, slotCount);
-    copy.attributesBySlot = Arrays.copyOf(attributesBySlot, slotCount);
-    copy.slotCount = slotCount;
-    return copy;
   }
 }

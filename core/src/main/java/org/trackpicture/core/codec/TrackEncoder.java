@@ -18,11 +18,6 @@ public final class TrackEncoder {
   /** The order in which the ids of new tracks take the fewest bits. */
   public static final Comparator<String> ID_ORDER = FramePlan.ID_ORDER;
 
-  /** The samples for the frame time. The fast model gains nothing from more. */
-  private static final int FAST_TIME_SAMPLE_COUNT = 16;
-
-  private static final int FULL_TIME_SAMPLE_COUNT = 256;
-
   private final TrackStream stream;
   private StreamState.Model model;
   private int group;
@@ -88,9 +83,7 @@ public final class TrackEncoder {
   }
 
   byte[] encodePlan(FramePlan plan) {
-    int sampleCount =
-        model == StreamState.Model.FULL ? FULL_TIME_SAMPLE_COUNT : FAST_TIME_SAMPLE_COUNT;
-    return encodePlan(plan, plan.estimateFrameTime(stream.getFrameTime(), sampleCount), 0);
+    return encodePlan(plan, plan.estimateFrameTime(stream.getFrameTime()), 0);
   }
 
   /**
