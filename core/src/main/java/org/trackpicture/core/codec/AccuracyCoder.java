@@ -94,8 +94,7 @@ final class AccuracyCoder {
           combineContexts(context < 0 ? -1 : lastIndex[0], context));
     }
     // The last symbol, which has the bits of -1, stands for a new accuracy.
-    int index =
-        stream.coder.isEncoding() ? accuracies.findIndex(accuracy) : 0;
+    int index = stream.coder.isEncoding() ? accuracies.findIndex(accuracy) : 0;
     index = model.codeSymbol(index, Integer.numberOfTrailingZeros(capacity));
     if (index == capacity - 1) {
       index =

@@ -137,7 +137,8 @@ final class AttributeCoder {
             values,
             (rareMask & CONFLICTS_CHANGED) == 0
                 ? previous.view().conflicts()
-                : recordCoder.codeList(attributes.view().conflicts(), Conflict.class, DOMAINS.length + 1),
+                : recordCoder.codeList(
+                    attributes.view().conflicts(), Conflict.class, DOMAINS.length + 1),
             (mask & DECISIONS_CHANGED) == 0
                 ? previous.decisions()
                 : recordCoder.codeRecord(attributes.decisions(), Decisions.class, DOMAINS.length),
@@ -238,8 +239,7 @@ final class AttributeCoder {
         accuracyCoder.codeAccuracy(quality.accuracy(), previous.accuracy(), domain, idClass);
     // A track's first validity is often that of other tracks; a later one is near its previous one.
     if (previous.equals(Quality.NONE)) {
-      return codeWholeQuality(quality.withAccuracy(Accuracy.NONE))
-          .withAccuracy(accuracy);
+      return codeWholeQuality(quality.withAccuracy(Accuracy.NONE)).withAccuracy(accuracy);
     }
     return new Quality(
         accuracy,
@@ -250,7 +250,8 @@ final class AttributeCoder {
   }
 
   private Quality codeWholeQuality(Quality quality) {
-    return sharedRecordCoder.codeValue(quality, Quality::writeTo, Quality::readFrom, DOMAINS.length + 1);
+    return sharedRecordCoder.codeValue(
+        quality, Quality::writeTo, Quality::readFrom, DOMAINS.length + 1);
   }
 
   private long codeDifference(int context, long value, long previous) {

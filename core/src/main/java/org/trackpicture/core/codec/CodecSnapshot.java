@@ -42,21 +42,14 @@ public final class CodecSnapshot {
       stream.dictionary.deduplicator = deduplicator;
     }
 
-    /**
-     * Passes the tracks of {@code part} to {@code handler}. Returns the decoder after the last
-     * part.
-     */
-    public @Nullable TrackDecoder addPart(byte[] part, TrackDecoder.StateHandler handler) {
+    /** Returns the decoder after the last part. */
+    public @Nullable TrackDecoder addPart(byte[] part) {
       ByteReader reader = new ByteReader(part);
       if (reader.readBoolean()) {
         List<TrackState> states =
             new TrackDecoder(stream.precision).decodeFrame(reader.readBytes());
         for (int index : reader.readList(ByteReader::readUnsignedInt)) {
-          if (index < states.size()) {
-            handler.handleState(stream.dictionary.appendSlot(states.get(index)), states.get(index));
-          } else {
-            stream.dictionary.appendSlot(null);
-          }
+          stream.dictionary.appendSlot(index < states.size() ? states.get(index) : null);
         }
         return null;
       }

@@ -48,7 +48,10 @@ final class ExceptionCoder {
     this.accuracyCoder = accuracyCoder;
     this.ownershipCoder = ownershipCoder;
     dictionary = stream.dictionary;
-    flagWeights = stream.createLearnedArray(AccuracyCoder.HISTORY_CLASS_COUNT << (CAUSE_BITS + ObservationFields.FIELD_MASK_BITS), 0);
+    flagWeights =
+        stream.createLearnedArray(
+            AccuracyCoder.HISTORY_CLASS_COUNT << (CAUSE_BITS + ObservationFields.FIELD_MASK_BITS),
+            0);
     model = stream.createModel();
     lastExceptions = stream.createLearnedArray(1, 0);
   }

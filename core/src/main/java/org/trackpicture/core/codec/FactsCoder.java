@@ -261,8 +261,9 @@ final class FactsCoder {
     }
     TrackFacts coded =
         remainderCoder.codeRecord(
-            actual.withEvents(
-                actual.events().stream().map(event -> event.withDetail("")).toList()), TrackFacts.class, textContext);
+            actual.withEvents(actual.events().stream().map(event -> event.withDetail("")).toList()),
+            TrackFacts.class,
+            textContext);
     List<Event> events = new ArrayList<>();
     for (Event event : coded.events()) {
       events.add(

@@ -25,13 +25,18 @@ record RecordCoder(RangeCoder coder, TextCoder textCoder) {
         context);
   }
 
-  <T> T codeValue(T value, BiConsumer<T, ByteWriter> valueWriter, Function<ByteReader, T> valueReader, int context) {
+  <T> T codeValue(
+      T value,
+      BiConsumer<T, ByteWriter> valueWriter,
+      Function<ByteReader, T> valueReader,
+      int context) {
     if (coder.isEncoding()) {
       ByteWriter writer = new ByteWriter();
       valueWriter.accept(value, writer);
       textCoder.codeText(new String(writer.toByteArray(), StandardCharsets.ISO_8859_1), context);
       return value;
     }
-    return valueReader.apply(new ByteReader(textCoder.codeText("", context).getBytes(StandardCharsets.ISO_8859_1)));
+    return valueReader.apply(
+        new ByteReader(textCoder.codeText("", context).getBytes(StandardCharsets.ISO_8859_1)));
   }
 }

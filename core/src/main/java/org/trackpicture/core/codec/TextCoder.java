@@ -42,8 +42,10 @@ final class TextCoder {
     numberModel = stream.createModel();
     characterModel = stream.createModel();
     hasSmallModels = stream.model == StreamState.Model.SMALL;
-    templates = new ValueTable<>(stream, 1 << INDEX_BITS, TextTemplate::writeTo, TextTemplate::readFrom);
-    variables = stream.createLearnedArray(FIRST_NUMBER + (codesDifferences ? 2 << INDEX_BITS : 0), 0);
+    templates =
+        new ValueTable<>(stream, 1 << INDEX_BITS, TextTemplate::writeTo, TextTemplate::readFrom);
+    variables =
+        stream.createLearnedArray(FIRST_NUMBER + (codesDifferences ? 2 << INDEX_BITS : 0), 0);
   }
 
   /** Returns the table index of the prefix that was coded last. */
@@ -72,8 +74,10 @@ final class TextCoder {
             : 0;
     if (codesDifferences) {
       int offset = FIRST_NUMBER + 2 * getLastIndex();
-      long lastNumber = (long) variables[offset] << 32 | Integer.toUnsignedLong(variables[offset + 1]);
-      numberModel.selectContext(radix, getLastIndex(), combineContexts(radix, variables[LAST_DIFFERENCE_CLASS]));
+      long lastNumber =
+          (long) variables[offset] << 32 | Integer.toUnsignedLong(variables[offset + 1]);
+      numberModel.selectContext(
+          radix, getLastIndex(), combineContexts(radix, variables[LAST_DIFFERENCE_CLASS]));
       number = lastNumber + numberModel.codeSigned(number - lastNumber);
       variables[LAST_DIFFERENCE_CLASS] = toOctave(number - lastNumber);
       variables[offset] = (int) (number >> 32);

@@ -1,9 +1,11 @@
 package org.trackpicture.core.codec;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Precision;
@@ -83,18 +85,20 @@ public final class TrackDecoder {
   }
 
   /** The counterpart of {@link TrackEncoder#freeSlot}. */
-  public void freeSlot(int slot) {
-    stream.dictionary.freeSlot(stream.dictionary.requireOccupied(slot));
+  public void freeSlots(int[] slots) {
+    for (int slot : slots) {
+      stream.dictionary.freeSlot(stream.dictionary.requireOccupied(slot));
+    }
   }
 
-  /** The counterpart of {@link TrackEncoder#findSlots}. */
-  public int[] findSlots(IntPredicate isSelected) {
-    return stream.dictionary.findSlots(isSelected);
+  public void freeShards(List<Integer> shards) {
+    freeSlots(stream.dictionary.findSlots(Set.copyOf(shards)::contains));
   }
 
-  /** Returns the id of the track in the occupied {@code slot}. */
-  public String getTrackId(int slot) {
-    return stream.dictionary.getId(slot);
+  public Set<String> getTrackIds(int shard) {
+    return Arrays.stream(stream.dictionary.findSlots(other -> other == shard))
+        .mapToObj(stream.dictionary::getId)
+        .collect(Collectors.toSet());
   }
 
   /** Returns an encoder that continues after the decoded frames. This decoder becomes unusable. */

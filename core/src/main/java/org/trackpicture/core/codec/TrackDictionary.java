@@ -133,7 +133,8 @@ final class TrackDictionary {
     TrackDictionary copy = new TrackDictionary(shardMap);
     copy.setCapacity(slots.length);
     for (int slot : slots) {
-      System.arraycopy(records, slot * RECORD_SIZE, copy.records, copy.slotCount * RECORD_SIZE, RECORD_SIZE);
+      System.arraycopy(
+          records, slot * RECORD_SIZE, copy.records, copy.slotCount * RECORD_SIZE, RECORD_SIZE);
       copy.ids[copy.slotCount] = ids[slot];
       copy.attributesBySlot[copy.slotCount++] = attributesBySlot[slot];
     }

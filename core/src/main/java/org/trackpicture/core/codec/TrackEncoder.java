@@ -21,7 +21,6 @@ public final class TrackEncoder {
   private final TrackStream stream;
   private StreamState.Model model;
   private int group;
-  private TrackDecoder.StateHandler stateHandler = (slot, state) -> {};
 
   public TrackEncoder(Precision precision) {
     this(precision, null, null);
@@ -72,11 +71,6 @@ public final class TrackEncoder {
     this.group = Objects.checkIndex(group, ChangeSetCoder.GROUP_COUNT);
   }
 
-  /** Makes later frames pass each state with its slot to {@code stateHandler}. */
-  public void setStateHandler(TrackDecoder.StateHandler stateHandler) {
-    this.stateHandler = stateHandler;
-  }
-
   /** Encodes {@code states}. Several versions of one track must be in ascending order. */
   public byte[] encodeFrame(List<TrackState> states) {
     return encodePlan(new FramePlan(states, stream.dictionary));
@@ -104,7 +98,7 @@ public final class TrackEncoder {
     plan.extraMillis = extraMillis;
     plan.group = group;
     stream.coder.startCoding(true, new byte[16 + 3 * plan.getUpdateCount()]);
-    stream.codeFrame(plan, stateHandler);
+    stream.codeFrame(plan, (slot, state) -> {});
     return stream.coder.finishEncoding();
   }
 

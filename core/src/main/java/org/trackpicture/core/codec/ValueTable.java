@@ -21,7 +21,11 @@ final class ValueTable<T> implements LearnedState {
   private BitSet usedIndexes = new BitSet();
   private int nextIndex;
 
-  ValueTable(StreamState stream, int capacity, BiConsumer<T, ByteWriter> valueWriter, Function<ByteReader, T> valueReader) {
+  ValueTable(
+      StreamState stream,
+      int capacity,
+      BiConsumer<T, ByteWriter> valueWriter,
+      Function<ByteReader, T> valueReader) {
     this.capacity = capacity;
     this.valueWriter = valueWriter;
     this.valueReader = valueReader;
@@ -36,7 +40,8 @@ final class ValueTable<T> implements LearnedState {
   /** Both ends must make the same calls, because a use protects a value from replacement. */
   T useValue(int index) {
     if (index >= values.size()) {
-      throw new MalformedDataException("table index " + index + " is not less than " + values.size());
+      throw new MalformedDataException(
+          "table index " + index + " is not less than " + values.size());
     }
     usedIndexes.set(index);
     return values.get(index);
@@ -63,7 +68,10 @@ final class ValueTable<T> implements LearnedState {
 
   @Override
   public void writeTo(ByteWriter writer) {
-    writer.writeList(values, valueWriter).writeUnsigned(nextIndex).writeBytes(usedIndexes.toByteArray());
+    writer
+        .writeList(values, valueWriter)
+        .writeUnsigned(nextIndex)
+        .writeBytes(usedIndexes.toByteArray());
   }
 
   @Override

@@ -136,9 +136,10 @@ class CodeLengthTest {
           .hasSameElementsAs(states);
     }
     assertThat(getBitsPerTrack(Part.EXCEPTIONS)).isLessThan(0.7);
-    assertThat(shardDecoder.findSlots(shard -> shard == 1))
+    assertThat(shardDecoder.getTrackIds(1))
         .isNotEmpty()
-        .isEqualTo(shardEncoder.findSlots(shard -> shard == 1));
+        .hasSize(shardEncoder.findSlots(shard -> shard == 1).length)
+        .allMatch(id -> shardMap.getShard(id) == 1);
   }
 
   /** Sends every {@code versionStep}-th version of stationary objects. */

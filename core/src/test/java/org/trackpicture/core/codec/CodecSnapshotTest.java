@@ -20,7 +20,7 @@ class CodecSnapshotTest {
         new CodecSnapshot.Reader(Precision.STANDARD, null, state -> state);
     TrackDecoder decoder = null;
     while (!snapshot.isComplete()) {
-      decoder = reader.addPart(snapshot.takePart(), (slot, state) -> {});
+      decoder = reader.addPart(snapshot.takePart());
     }
     return decoder;
   }

@@ -1,6 +1,7 @@
 package org.trackpicture.core.replication.stream;
 
 import java.util.List;
+import org.trackpicture.core.codec.TrackDecoder;
 
 /**
  * The usual record of a stream. The receiver applies the states first and the positions second.
@@ -42,4 +43,10 @@ record Frame(Progress whole, Progress watched, long previewTime, byte[] encodedS
 
   /** The slot at which the sweep of a {@link Backlog.Group} continues. Only a mirror is told. */
   record Cursor(int groupIndex, int slot) {}
+
+  void decodeStates(TrackDecoder decoder, TrackDecoder.StateHandler handler) {
+    if (encodedStates.length > 0) {
+      decoder.decodeFrame(encodedStates, handler);
+    }
+  }
 }

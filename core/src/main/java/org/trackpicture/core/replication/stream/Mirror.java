@@ -35,9 +35,8 @@ final class Mirror {
   private final Precision precision;
   private final int shardCount;
   private final FrameFormat format;
-  private final SlotShards slotShards;
   private final CodecSnapshot.Reader snapshotReader;
-  private @Nullable StreamDecoder decoder;
+  private @Nullable TrackDecoder decoder;
 
   Mirror(ClusterSettings settings, Replica replica, int relayId, MirrorMessage.Start start) {
     this.relayId = relayId;
@@ -48,7 +47,6 @@ final class Mirror {
     precision = settings.precision();
     shardCount = settings.getShardCount();
     format = new FrameFormat(shardCount);
-    slotShards = new SlotShards(settings.shardMap());
     snapshotReader =
         new CodecSnapshot.Reader(precision, settings.shardMap(), replica::deduplicateState);
   }
@@ -57,7 +55,7 @@ final class Mirror {
     return decoder != null;
   }
 
-  StreamDecoder getDecoder() {
+  TrackDecoder getDecoder() {
     if (decoder == null) {
       throw new MalformedDataException(
           "post " + relayId + " sent a record before the end of its codec snapshot");
@@ -67,15 +65,16 @@ final class Mirror {
 
   void applyMessage(MirrorMessage message) {
     if (message instanceof MirrorMessage.Part part) {
-      TrackDecoder restored = snapshotReader.addPart(part.bytes(), slotShards::recordState);
-      decoder = restored == null ? null : new StreamDecoder(restored, slotShards);
+      decoder = snapshotReader.addPart(part.bytes());
     } else if (message instanceof MirrorMessage.Copy copy) {
       applyRecord(copy.record());
       if (copy.cursor() != null) {
         cursors.put(copy.cursor().groupIndex(), copy.cursor());
       }
     } else if (message instanceof MirrorMessage.Seed seed) {
-      getDecoder().seedTracks(new TrackDecoder(precision).decodeFrame(seed.encodedStates()));
+      new TrackDecoder(precision)
+          .decodeFrame(seed.encodedStates())
+          .forEach(getDecoder()::seedTrack);
       unseededIdsByShard.put(seed.shard(), seed.unseededIds());
       history.addSeed();
     } else if (message instanceof MirrorMessage.Filters watched) {
@@ -87,7 +86,7 @@ final class Mirror {
   void applyRecord(byte[] record) {
     history.addRecord(record);
     if (FrameFormat.isFrame(record)) {
-      getDecoder().decodeStates(format.readFrame(record), (slot, state) -> {});
+      format.readFrame(record).decodeStates(getDecoder(), (slot, state) -> {});
       return;
     }
     StreamMessage message = StreamMessage.readMessage(record, shardCount);

@@ -54,7 +54,6 @@ final class OutboundStream {
   private final Replica replica;
   private final RecordSender records;
   private final TrackEncoder encoder;
-  private final SlotShards slotShards;
   private final Map<Integer, Subscription> subscriptions = new TreeMap<>();
   private final @Nullable Subscription[] subscriptionsByShard;
   private final WatchedFilters filters = new WatchedFilters();
@@ -83,8 +82,7 @@ final class OutboundStream {
       Previews previews,
       int peerId,
       HandshakeMessage.Started started,
-      TrackEncoder encoder,
-      SlotShards slotShards) {
+      TrackEncoder encoder) {
     this.clock = clock;
     this.counters = counters;
     this.settings = settings;
@@ -93,8 +91,6 @@ final class OutboundStream {
     this.replica = replica;
     records = new RecordSender(counters, settings, links, view, peerId, started);
     this.encoder = encoder;
-    this.slotShards = slotShards;
-    encoder.setStateHandler(slotShards::recordState);
     subscriptionsByShard = new Subscription[replica.getShardCount()];
     releases = new ReleaseSender(links, replica, previews, peerId);
     unsent = new UnsentChanges(encoder, this::findServedSubscription, this::takePreview);
@@ -207,15 +203,8 @@ final class OutboundStream {
         releases.removeShard(shard);
       }
     }
-    freeSlots(slotShards.findSlots(Set.copyOf(shards)::contains));
+    Arrays.stream(encoder.findSlots(Set.copyOf(shards)::contains)).forEach(unsent::freeSlot);
     records.sendRecord(new StreamMessage.Begin(requestId, shards).toByteArray(), null);
-  }
-
-  private void freeSlots(int[] slots) {
-    for (int slot : slots) {
-      unsent.freeSlot(slot);
-      slotShards.freeSlot(slot);
-    }
   }
 
   private void applyWatch(StreamMessage.Watch watch) {
@@ -243,9 +232,7 @@ final class OutboundStream {
             .toList();
     subscription.seededSlots = new HashSet<>();
     for (TrackState state : states) {
-      int slot = encoder.seedTrack(state);
-      slotShards.recordState(slot, state);
-      subscription.seededSlots.add(slot);
+      subscription.seededSlots.add(encoder.seedTrack(state));
     }
     subscription.inventory = Inventory.EMPTY;
     startComparison(subscription, unseededIds);
@@ -268,7 +255,7 @@ final class OutboundStream {
   private void finishComparison(Subscription subscription, long nowMillis) {
     ShardReplica shard = replica.getShard(subscription.shard);
     int[] slots =
-        Arrays.stream(slotShards.findSlots(other -> other == subscription.shard))
+        Arrays.stream(encoder.findSlots(other -> other == subscription.shard))
             .filter(
                 slot ->
                     encoder.getLastVersion(slot) < shard.getVersionFloor()
@@ -276,7 +263,7 @@ final class OutboundStream {
                             == null)
             .toArray();
     if (slots.length > 0) {
-      freeSlots(slots);
+      Arrays.stream(slots).forEach(unsent::freeSlot);
       records.sendRecord(new StreamMessage.FreeSlots(slots).toByteArray(), null);
     }
     // A fast post gets the missing tombstones with its snapshot of the log, and then sends them.

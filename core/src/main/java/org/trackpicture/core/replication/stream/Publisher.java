@@ -58,8 +58,7 @@ final class Publisher {
               previews,
               peerId,
               new HandshakeMessage.Started(open.epoch(), 0, List.of()),
-              new TrackEncoder(settings.precision(), settings.shardMap(), null),
-              new SlotShards(settings.shardMap())));
+              new TrackEncoder(settings.precision(), settings.shardMap(), null)));
     } else if (request instanceof HandshakeMessage.Close) {
       removePeer(peerId);
     } else {
@@ -73,7 +72,6 @@ final class Publisher {
   void resumeStream(Mirror mirror, HandshakeMessage.Resume resume) {
     if (!hasSubscriber(mirror.subscriberId)) {
       HandshakeMessage.Started started = mirror.createAnswer(resume);
-      StreamDecoder decoder = mirror.getDecoder();
       OutboundStream stream =
           new OutboundStream(
               clock,
@@ -85,8 +83,7 @@ final class Publisher {
               previews,
               mirror.subscriberId,
               started,
-              decoder.decoder().convertToEncoder(),
-              decoder.slotShards());
+              mirror.getDecoder().convertToEncoder());
       stream.restoreMirror(mirror, resume);
       streams.add(stream);
     }

@@ -52,7 +52,7 @@ final class RecordApplier {
   private final Counters counters;
   private final ClusterView view;
   private final Replica replica;
-  private final StreamDecoder decoder;
+  private final TrackDecoder decoder;
   private final Counters.Counter receivedStateCounter;
   private final Shard[] shards;
   private final @Nullable Request[] requests;
@@ -67,10 +67,7 @@ final class RecordApplier {
     this.counters = counters;
     this.view = view;
     this.replica = replica;
-    decoder =
-        new StreamDecoder(
-            new TrackDecoder(settings.precision(), settings.shardMap()),
-            new SlotShards(settings.shardMap()));
+    decoder = new TrackDecoder(settings.precision(), settings.shardMap());
     receivedStateCounter = counters.getCounter("picture_states_received");
     shards =
         Stream.generate(() -> new Shard(StreamMessage.Begin.NO_REQUEST))
@@ -147,10 +144,9 @@ final class RecordApplier {
    */
   void onSeed(int shard, List<TrackState> states) {
     Set<String> sentIds = states.isEmpty() ? Set.of() : decoder.getTrackIds(shard);
-    decoder.seedTracks(
-        Inventory.sortSeeds(states).stream()
-            .filter(state -> !sentIds.contains(state.id()))
-            .toList());
+    Inventory.sortSeeds(states).stream()
+        .filter(state -> !sentIds.contains(state.id()))
+        .forEach(decoder::seedTrack);
     shards[shard].isSeeded = true;
   }
 
@@ -207,8 +203,8 @@ final class RecordApplier {
     int expectedCount = frame.encodedStates().length / 2;
     IntArrayList slots = new IntArrayList(expectedCount, -1);
     List<TrackState> states = new ArrayList<>(expectedCount);
-    decoder.decodeStates(
-        frame,
+    frame.decodeStates(
+        decoder,
         (slot, state) -> {
           slots.addInt(slot);
           states.add(state);
