@@ -20,3 +20,6 @@ After those links returned, eight shards of the scenario stalled for 5 to 18 s, 
 posts is close to its bound of 3 s: 3,015 ms with pairs, and 2,800 ms with replica groups. With groups the failover itself peaks at 2.2 s, and the
 higher peak follows a move of the loaded shard 4.6 s after the jam. `watchedTracksAreCurrentFourSecondsAfterAJam` passed with pairs, failed
 for that reason with groups, and passes again since [the placement changed](near-posts.md). The scenario has not been run with groups.
+
+**Question for the full-size run.** Simulated posts compute in no time. Do the summaries and the seeding of 60,000 tracks, in code that the
+jammed post has never run, leave the failover within 3 s on real processes?

@@ -13,6 +13,7 @@ import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.LinkLayer;
 import org.trackpicture.core.link.LinkListener;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.link.LossRecovery;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.MalformedDataException;
 import org.trackpicture.core.wire.RecordCodec;
@@ -72,7 +73,8 @@ final class GatewayLink implements LinkListener {
             new Roster(1, ends, List.of()),
             1 - peerId,
             linkKbps,
-            this);
+            this,
+            LossRecovery.AUTOMATIC);
     links.setMaxMessageBytes(MAX_MESSAGE_BYTES);
     links.setInterest(peerId, Links.Interest.PICTURE, true);
   }

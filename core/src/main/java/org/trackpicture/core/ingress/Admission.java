@@ -17,6 +17,9 @@ final class Admission {
   /** The part of the uplink that forwarded requests may use. */
   private static final double FORWARDING_FRACTION = 0.5;
 
+  /** A post whose link has degraded has given up its shards, so it forwards all of its requests. */
+  private static final double DEGRADED_FORWARDING_FRACTION = 0.65;
+
   /** The usual size of a track's first report. Later ones take a quarter of that. */
   private static final int BITS_PER_REQUEST = 400;
 
@@ -57,7 +60,8 @@ final class Admission {
 
   /** The credit holds at most one second of forwarding. */
   void addCredit(long nowMillis) {
-    double bitsPerMilli = FORWARDING_FRACTION * links.getMeasuredKbps();
+    double fraction = view.isDegraded(localId) ? DEGRADED_FORWARDING_FRACTION : FORWARDING_FRACTION;
+    double bitsPerMilli = fraction * links.getMeasuredKbps();
     creditBits =
         Math.min(1000 * bitsPerMilli, creditBits + bitsPerMilli * (nowMillis - creditUpdateMillis));
     creditUpdateMillis = nowMillis;

@@ -38,25 +38,11 @@ final class AccessLink {
   private static final int TYPICAL_HEADER_BYTES = Network.OVERHEAD_BYTES + 26;
 
   /**
-   * Feedback on the uplink arrives through the downlink, so it is late and incomplete for this long
-   * after the downlink has become slow. Meanwhile the uplink is assumed to have the same rate.
+   * Feedback on the uplink is late and incomplete for this long after the link has become slow, and
+   * its sessions are new. Meanwhile the uplink keeps its estimate, or takes that of a slow
+   * downlink.
    */
   private static final int FEEDBACK_RECOVERY_MILLIS = 6000;
-
-  /**
-   * A post whose uplink becomes slow replaces its sessions. The new ones report no delivered rate
-   * for up to two round trips, so the estimate is kept for this long.
-   */
-  private static final int UPLINK_HOLD_MILLIS = 3000;
-
-  /** After a rate drop the modem's queue is full, and would drop the messages that announce it. */
-  private static final int SEND_PAUSE_MILLIS = 300;
-
-  /**
-   * Datagrams that waited in the host delay the feedback of the next round trip too. Unlike the
-   * backlog of {@link LocalHealth}, this time also passes while the process is paused.
-   */
-  private static final int BACKLOG_RECOVERY_MILLIS = 1500;
 
   /** The part of the uplink in which an overdue picture precedes logs and requests. */
   private static final double RESERVED_PICTURE_FRACTION = 0.25;
@@ -81,10 +67,7 @@ final class AccessLink {
   private final Pacer pacer = new Pacer();
   private long intervalStartMillis;
   private long feedbackRecoveryEndMillis = Long.MIN_VALUE;
-  private long sendPauseEndMillis = Long.MIN_VALUE;
-  private long uplinkHoldEndMillis = Long.MIN_VALUE;
-  private boolean isSendingPaused;
-  private long backlogRecoveryEndMillis = Long.MIN_VALUE;
+  private boolean hasReceiveBacklog;
   private long intervalSentBytes;
   private long intervalRepairBytes;
   private int intervalOneWayCount;
@@ -146,17 +129,13 @@ final class AccessLink {
     feedbackRecoveryEndMillis = Long.MIN_VALUE;
   }
 
-  void recordReceiveBacklog(long nowMillis) {
-    backlogRecoveryEndMillis = nowMillis + BACKLOG_RECOVERY_MILLIS;
-  }
-
   long getIntervalSentBytes() {
     return intervalSentBytes;
   }
 
   /** Returns whether datagrams wait on the downlink or in the host, and not at one sender. */
-  boolean hasReceiveQueue(long nowMillis) {
-    return nowMillis < backlogRecoveryEndMillis
+  boolean hasReceiveQueue() {
+    return hasReceiveBacklog
         || (downlink.hasQueue() && activePeerCount >= MIN_SHARED_QUEUE_PEER_COUNT);
   }
 
@@ -206,7 +185,7 @@ final class AccessLink {
   }
 
   boolean isOpen(boolean isUrgent) {
-    return !isSendingPaused && pacer.isOpen(isUrgent);
+    return pacer.isOpen(isUrgent);
   }
 
   /** Sends {@code datagram} to the next hop and returns its wire bytes. */
@@ -249,10 +228,11 @@ final class AccessLink {
     }
   }
 
-  void updateRates(long nowMillis) {
+  void updateRates(boolean hasReceiveBacklog, long nowMillis) {
+    this.hasReceiveBacklog = hasReceiveBacklog;
     pacer.refillTokens(nowMillis, getUplinkKbps());
     reservedPicturePacer.refillTokens(nowMillis, RESERVED_PICTURE_FRACTION * getUplinkKbps());
-    isSendingPaused = nowMillis < sendPauseEndMillis;
+
     long elapsedMillis = nowMillis - intervalStartMillis;
     if (!hasShares && !isSlow()) {
       peers.forEach(peer -> peer.share.recordUsage(0, true));
@@ -267,30 +247,28 @@ final class AccessLink {
       QueueDelayMeter.Interval inbound = peer.path.finishInboundInterval(elapsedMillis);
       inboundIntervals.add(inbound);
       outboundIntervals.add(peer.path.finishOutboundInterval(nowMillis));
-      // All peers of a starting fast post send it their snapshots together, as silent peers do.
+      // The traffic of a discarded session ends before the peer reads its share. All peers of a
+      // starting fast post send it their snapshots together, as silent peers do.
       peer.share.recordUsage(
-          inbound.deliveredKbps(),
+          peer.identity.isConfirmed() ? inbound.deliveredKbps() : 0,
           peer.detector.isSilent() || !(isSlow() || peer.path.hasRoundTrip()));
     }
     // Datagrams that waited for a paused or overloaded process say nothing about the link.
-    boolean isMeasurable =
-        elapsedMillis < 2 * INTERVAL_MILLIS && nowMillis >= backlogRecoveryEndMillis;
-    boolean wasDegraded = downlink.isDegraded();
+    boolean isMeasurable = elapsedMillis < 2 * INTERVAL_MILLIS && !hasReceiveBacklog;
+    boolean wasDegraded = isDegraded();
     if (isMeasurable && downlink.updateEstimate(inboundIntervals, elapsedMillis, isTestable)) {
       peers.forEach(peer -> peer.path.inbound.resetBaseline());
     }
-    if (downlink.isDegraded() && !wasDegraded) {
-      feedbackRecoveryEndMillis = nowMillis + FEEDBACK_RECOVERY_MILLIS;
-      sendPauseEndMillis = nowMillis + SEND_PAUSE_MILLIS;
+    if (isMeasurable
+        && nowMillis >= feedbackRecoveryEndMillis
+        && uplink.updateEstimate(outboundIntervals, elapsedMillis, isTestable)) {
+      peers.forEach(peer -> peer.path.outbound.resetBaseline());
     }
-    if (nowMillis < feedbackRecoveryEndMillis) {
+    if (isDegraded() && !wasDegraded) {
+      feedbackRecoveryEndMillis = nowMillis + FEEDBACK_RECOVERY_MILLIS;
+    }
+    if (nowMillis < feedbackRecoveryEndMillis && downlink.isDegraded()) {
       uplink.setRateKbps(downlink.getRateKbps());
-    } else if (isMeasurable && !(uplink.isDegraded() && nowMillis < uplinkHoldEndMillis)) {
-      uplinkHoldEndMillis =
-          uplink.isDegraded() ? uplinkHoldEndMillis : nowMillis + UPLINK_HOLD_MILLIS;
-      if (uplink.updateEstimate(outboundIntervals, elapsedMillis, isTestable)) {
-        peers.forEach(peer -> peer.path.outbound.resetBaseline());
-      }
     }
     divideDownlink();
     uplinkUtilization = (double) intervalSentBytes * Byte.SIZE / elapsedMillis / getUplinkKbps();

@@ -8,7 +8,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Roster;
-import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
@@ -29,19 +28,33 @@ public final class LinkLayer implements Links {
 
   private static final int CAPACITY_TEST_INTERVAL_MILLIS = 3000;
 
-  /** After a failover to a slow bearer, the relay has it to itself for this long. */
-  private static final int SUSPENSION_MILLIS = TimeBase.ROUND_TRIP_BOUND_MILLIS;
+  /**
+   * After a failover to a slow bearer, the relay has it to itself until the takeovers have ended.
+   */
+  private static final int SUSPENSION_MILLIS = TimeBase.VOTE_BOUND_MILLIS;
 
-  /** A new session costs about 8 kbit in each direction, so they take an eighth of a radio. */
-  private static final int RESUMPTION_SPACING_BITS = 64_000;
+  /** A new session costs about 12 kbit in each direction, so they take a tenth of the bearer. */
+  private static final int RESUMPTION_SPACING_BITS = 128_000;
+
+  /**
+   * After a fall of the rate, the modem's full queue would drop the first datagrams of a session.
+   */
+  private static final int DRAIN_MILLIS = 200;
+
+  /** One to own a shard and one as its standby. */
+  private static final int MIN_FAST_PEER_COUNT = 2;
 
   private final LinkContext context;
   private final int localPostId;
   private final LinkListener listener;
-  private final List<@Nullable PeerLink> linksByPeerId = new ArrayList<>();
+  private final List<PeerLink> linksByPeerId = new ArrayList<>();
   private final List<PeerLink> links = new ArrayList<>();
   private final List<Peer> peers = new ArrayList<>();
   private final LocalBearers bearers;
+
+  /** Stands in for a post without a link. It is never polled. */
+  private final PeerLink absentLink;
+
   private final Interval bearerInterval = new Interval();
   private Roster roster;
   private int historyTag;
@@ -50,27 +63,6 @@ public final class LinkLayer implements Links {
   private long nowMillis;
   private long activeMillis;
   private long nextCapacityTestMillis;
-
-  public LinkLayer(
-      Clock clock,
-      RandomGenerator random,
-      Network network,
-      Counters counters,
-      Roster roster,
-      int localPostId,
-      int linkKbps,
-      LinkListener listener) {
-    this(
-        clock,
-        random,
-        network,
-        counters,
-        roster,
-        localPostId,
-        linkKbps,
-        listener,
-        LossRecovery.AUTOMATIC);
-  }
 
   public LinkLayer(
       Clock clock,
@@ -109,7 +101,8 @@ public final class LinkLayer implements Links {
             this::selectIntermediate,
             peerId -> getLink(peerId).peer,
             () -> maxMessageBytes);
-    applyBearers();
+    absentLink = new PeerLink(localPostId, context, activeMillis);
+    setRoster(roster);
   }
 
   /** Applies a datagram that the transport authenticated as coming from {@code peerId}. */
@@ -139,15 +132,15 @@ public final class LinkLayer implements Links {
    */
   public void onPeerMoved(int peerId) {
     recordStallHeartbeat(peerId);
-    PeerLink link = findLink(peerId);
-    if (link != null) {
-      link.getSession().outbound.markLost(Long.MAX_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE);
-    }
+    findLink(peerId)
+        .getSession()
+        .outbound
+        .markLost(Long.MAX_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE);
   }
 
   /** Reports that datagrams wait in the host, so that their delay is not taken for a slow link. */
   public void onReceiveBacklog() {
-    bearers.getAll().forEach(bearer -> bearer.recordReceiveBacklog(nowMillis));
+
     context.localHealth().recordReceiveBacklog(nowMillis, activeMillis);
   }
 
@@ -155,32 +148,25 @@ public final class LinkLayer implements Links {
   public void setRoster(Roster newRoster) {
     Roster previous = roster;
     roster = newRoster;
-    for (PeerLink link : links) {
-      int peerId = link.peer.id;
-      if (previous.isMember(peerId) && !roster.isMember(peerId)) {
-        link.restartSession();
-      } else if (!previous.isMember(peerId) && roster.isMember(peerId)) {
-        link.peer.setConfiguredKbps(roster.getPost(peerId).linkKbps());
-      }
+    if (roster.isMember(localPostId)) {
+      bearers.setBearers(roster.getPost(localPostId).getBearers(), nowMillis);
     }
-    applyBearers();
+    for (PeerLink link : links) {
+      if (previous.isMember(link.peer.id) && !roster.isMember(link.peer.id)) {
+        link.restartSession();
+      }
+      applyRoster(link);
+    }
+    if (bearers.hasBackup()) {
+      // Paths are probed before any message needs them.
+      IntStream.range(0, roster.posts().size()).filter(this::isPeer).forEach(this::getLink);
+    }
   }
 
-  private void applyBearers() {
-    if (!roster.isMember(localPostId)) {
-      return;
-    }
-    RosterPost localPost = roster.getPost(localPostId);
-    bearers.setBearers(localPost.getBearers(), nowMillis);
-    for (RosterPost post : roster.posts()) {
-      // Paths are probed before any message needs them.
-      boolean hasBackup = !localPost.backupBearers().isEmpty() || !post.backupBearers().isEmpty();
-      if (post.id() != localPostId
-          && (findLink(post.id()) != null || (hasBackup && isPeer(post.id())))) {
-        PeerLink link = getLink(post.id());
-        link.peer.paths.setPosts(localPost, post);
-        link.followSelectedPath(nowMillis, activeMillis);
-      }
+  private void applyRoster(PeerLink link) {
+    if (isPeer(link.peer.id) && localPostId < roster.posts().size()) {
+      link.peer.paths.setPosts(roster.getPost(localPostId), roster.getPost(link.peer.id));
+      link.followSelectedPath(nowMillis, activeMillis);
     }
   }
 
@@ -211,6 +197,18 @@ public final class LinkLayer implements Links {
     }
   }
 
+  /**
+   * Until a fall of the rate is measured, every peer sends at the fast rate, and most of that is
+   * lost. Its retransmission would occupy the slow link for ten times as long. New sessions also
+   * end this post's roles, so other posts must be able to take them.
+   */
+  private void discardBacklog() {
+    if (peers.stream().filter(peer -> !peer.isSlow() && isHeard(peer.id)).count()
+        >= MIN_FAST_PEER_COUNT) {
+      links.forEach(link -> link.suspendUntil(activeMillis + DRAIN_MILLIS));
+    }
+  }
+
   /** Lowers the limit for a received message, before the first session. */
   public void setMaxMessageBytes(int maxMessageBytes) {
     this.maxMessageBytes = maxMessageBytes;
@@ -232,16 +230,14 @@ public final class LinkLayer implements Links {
   /** The datagrams of an earlier session would make a post of another history hear this one. */
   public void endForeignSession(int peerId) {
     PeerLink link = findLink(peerId);
-    if (link != null && link.peer.identity.getIds().receiverId() != SessionIds.UNKNOWN) {
+    if (link.peer.identity.getIds().receiverId() != SessionIds.UNKNOWN) {
       link.requestRestart();
     }
   }
 
   /** Replaces the roster's rate for {@code peerId}. It applies until the peer reports its own. */
   public void setPeerLinkKbps(int peerId, int linkKbps) {
-    if (peerId != localPostId) {
-      getLink(peerId).peer.setConfiguredKbps(linkKbps);
-    }
+    getLink(peerId).peer.announcedKbps = linkKbps;
   }
 
   /** Runs the timers, then transmits in order of priority. Call it at least every 5 ms. */
@@ -256,7 +252,11 @@ public final class LinkLayer implements Links {
       links.get(index).notifyListener(listener);
     }
     for (AccessLink bearer : bearers.getAll()) {
-      bearer.updateRates(nowMillis);
+      boolean wasSlow = bearer.isSlow();
+      bearer.updateRates(context.localHealth().hasReceiveBacklog(activeMillis), nowMillis);
+      if (bearer.isSlow() && !wasSlow && bearer == bearers.getCurrent()) {
+        discardBacklog();
+      }
       bearer.releaseOverdueShares(activeMillis);
     }
     testCapacity();
@@ -340,35 +340,30 @@ public final class LinkLayer implements Links {
 
   @Override
   public long getQueuedBytes(int peerId, Channel channel) {
-    PeerLink link = findLink(peerId);
-    return link == null ? 0 : link.getSession().outbound.getQueuedBytes(channel);
+    return findLink(peerId).getSession().outbound.getQueuedBytes(channel);
   }
 
   @Override
   public long getUnacknowledgedMillis(int peerId) {
-    PeerLink link = findLink(peerId);
-    return link == null ? 0 : link.getSession().outbound.getUnacknowledgedMillis(nowMillis);
+    return findLink(peerId).getSession().outbound.getUnacknowledgedMillis(nowMillis);
   }
 
   @Override
   public void resetSession(int peerId) {
-    PeerLink link = findLink(peerId);
-    if (link != null) {
-      link.requestRestart();
-    }
+    findLink(peerId).requestRestart();
   }
 
   @Override
   public void resumeSession(int peerId) {
     PeerLink link = findLink(peerId);
-    if (link != null && link.isSuspended()) {
+    if (link.isSuspended()) {
       link.suspendUntil(activeMillis);
     }
   }
 
   @Override
   public void setInterest(int peerId, Interest interest, boolean isMonitored) {
-    if (peerId == localPostId || (!isMonitored && findLink(peerId) == null)) {
+    if (peerId == localPostId || (!isMonitored && findLink(peerId) == absentLink)) {
       return;
     }
     readClock();
@@ -381,7 +376,7 @@ public final class LinkLayer implements Links {
   @Override
   public void setLazy(int peerId, boolean isLazy) {
     PeerLink link = findLink(peerId);
-    if (link != null && link.peer.detector.isPeerLazy() != isLazy) {
+    if (link.peer.detector.isPeerLazy() != isLazy) {
       readClock();
       link.peer.detector.setLazy(isLazy, activeMillis);
       link.getSession().feedback.requestAcknowledgement(nowMillis);
@@ -391,48 +386,42 @@ public final class LinkLayer implements Links {
   @Override
   public boolean isHeard(int peerId) {
     readClock();
-    PeerLink link = findLink(peerId);
-    return link != null && link.peer.detector.isHeard(activeMillis);
+    return findLink(peerId).peer.detector.isHeard(activeMillis);
   }
 
   @Override
   public boolean isSuspected(int peerId) {
     readClock();
-    PeerLink link = findLink(peerId);
-    return link != null && link.peer.detector.isSuspected(activeMillis);
+    return findLink(peerId).peer.detector.isSuspected(activeMillis);
   }
 
   @Override
   public boolean isOverdue(int peerId) {
     readClock();
-    PeerLink link = findLink(peerId);
-    return link != null && link.peer.detector.isOverdue(activeMillis);
+    return findLink(peerId).peer.detector.isOverdue(activeMillis);
   }
 
   @Override
   public boolean isUnheardBy(int peerId) {
-    PeerLink link = findLink(peerId);
-    return link != null && link.peer.detector.reportsSilence();
+    return findLink(peerId).peer.detector.reportsSilence();
   }
 
   @Override
   public PathQuality getPathQuality(int peerId) {
     PeerLink link = findLink(peerId);
-    return link == null || link.peer.detector.getSharedInterest() == null
+    return link.peer.detector.getSharedInterest() == null
         ? PathQuality.GOOD
         : link.peer.progress.getQuality();
   }
 
   @Override
   public long getSessionDatagramCount(int peerId) {
-    PeerLink link = findLink(peerId);
-    return link == null ? 0 : link.peer.identity.getCurrentDatagramCount();
+    return findLink(peerId).peer.identity.getCurrentDatagramCount();
   }
 
   @Override
   public long getLastHeardMillis(int peerId) {
-    PeerLink link = findLink(peerId);
-    return link == null ? 0 : link.getLastHeardMillis();
+    return findLink(peerId).getLastHeardMillis();
   }
 
   @Override
@@ -442,39 +431,30 @@ public final class LinkLayer implements Links {
 
   @Override
   public long getLastConfirmedMillis(int peerId) {
-    PeerLink link = findLink(peerId);
-    return link == null ? 0 : link.peer.lastConfirmedMillis;
+    return findLink(peerId).peer.lastConfirmedMillis;
   }
 
   @Override
   public long getRoundTripMillis(int peerId) {
-    PeerLink link = findLink(peerId);
-    return link == null
-        ? PathMonitor.INITIAL_ROUND_TRIP_MILLIS
-        : link.peer.path.getRoundTripMillis();
+    return findLink(peerId).peer.path.getRoundTripMillis();
   }
 
   @Override
   public @Nullable PathMeasurement getPathMeasurement(int peerId) {
-    PeerLink link = findLink(peerId);
-    return link == null ? null : link.peer.path.getMeasurement();
+    return findLink(peerId).peer.path.getMeasurement();
   }
 
   @Override
   public OptionalLong getPeerWallOffsetMillis(int peerId) {
-    PeerLink link = findLink(peerId);
-    return link == null
-        ? OptionalLong.empty()
-        : link.peer.clocks.getWallOffsetMillis(ownClockReading.clusterOffsetMillis());
+    return findLink(peerId).peer.clocks.getWallOffsetMillis(ownClockReading.clusterOffsetMillis());
   }
 
   @Override
   public @Nullable ClockReading getPeerClockReading(int peerId) {
-    PeerLink link = findLink(peerId);
-    return link == null
-        ? null
-        : link.peer.clocks.getReading(
-            context.clock().getMonotonicMillis(), ownClockReading.clusterOffsetMillis());
+    return findLink(peerId)
+        .peer
+        .clocks
+        .getReading(context.clock().getMonotonicMillis(), ownClockReading.clusterOffsetMillis());
   }
 
   @Override
@@ -499,8 +479,7 @@ public final class LinkLayer implements Links {
 
   @Override
   public int getPeerKbps(int peerId) {
-    PeerLink link = findLink(peerId);
-    return link == null ? Integer.MAX_VALUE : link.peer.getLinkKbps();
+    return isPeer(peerId) ? getLink(peerId).peer.getLinkKbps() : Integer.MAX_VALUE;
   }
 
   @Override
@@ -510,8 +489,7 @@ public final class LinkLayer implements Links {
 
   @Override
   public @Nullable BearerPair getBearerPair(int peerId) {
-    PeerLink link = findLink(peerId);
-    return link == null ? BearerPair.PRIMARY : link.peer.getPair();
+    return findLink(peerId).peer.getPair();
   }
 
   /** Returns the link to which the datagram was applied, if any. */
@@ -583,7 +561,7 @@ public final class LinkLayer implements Links {
    */
   private void recordStallHeartbeat(int peerId) {
     PeerLink link = findLink(peerId);
-    if (link != null && !link.peer.detector.isSilent()) {
+    if (!link.peer.detector.isSilent()) {
       link.peer.detector.recordHeard(true, activeMillis);
     }
   }
@@ -667,30 +645,24 @@ public final class LinkLayer implements Links {
     return postId != localPostId && roster.isMember(postId);
   }
 
-  private @Nullable PeerLink findLink(int peerId) {
-    return peerId >= 0 && peerId < linksByPeerId.size() ? linksByPeerId.get(peerId) : null;
+  private PeerLink findLink(int peerId) {
+    return peerId >= 0 && peerId < linksByPeerId.size() ? linksByPeerId.get(peerId) : absentLink;
   }
 
   private PeerLink getLink(int peerId) {
     PeerLink link = findLink(peerId);
-    if (link == null) {
+    if (link == absentLink) {
       link = new PeerLink(peerId, context, activeMillis);
       link.peer.identity.setHistoryTag(historyTag);
-      if (roster.isMember(peerId)) {
-        link.peer.setConfiguredKbps(roster.getPost(peerId).linkKbps());
-      }
 
       while (linksByPeerId.size() <= peerId) {
-        linksByPeerId.add(null);
+        linksByPeerId.add(absentLink);
       }
       linksByPeerId.set(peerId, link);
       links.add(link);
       peers.add(link.peer);
       link.peer.getAccessLink().peers.add(link.peer);
-      if (Math.max(peerId, localPostId) < roster.posts().size()) {
-        link.peer.paths.setPosts(roster.getPost(localPostId), roster.getPost(peerId));
-        link.followSelectedPath(nowMillis, activeMillis);
-      }
+      applyRoster(link);
     }
     return link;
   }

@@ -27,7 +27,7 @@ final class PathSelector {
   /** Probes are this much rarer on a slow bearer that is in use. */
   private static final int BUSY_BEARER_FACTOR = 8;
 
-  private static final int ANNOUNCEMENT_COUNT = 3;
+  private static final int ANNOUNCEMENT_COUNT = 2;
 
   private static final class Path {
     final BearerPair pair;
@@ -49,6 +49,7 @@ final class PathSelector {
   private final LocalBearers bearers;
   private List<Path> paths = List.of();
   private PathProbe report = new PathProbe((short) 0, 0, 0, false);
+  private int primaryKbps = AccessLink.SLOW_KBPS;
   private long lastAnswerMillis = NEVER;
 
   PathSelector(Peer peer, LinkContext context) {
@@ -71,6 +72,7 @@ final class PathSelector {
             .thenComparingInt(
                 path -> localPost.id() < remotePost.id() ? path.pair.local() : path.pair.remote()));
     paths = newPaths;
+    primaryKbps = remotePost.linkKbps();
   }
 
   /** Returns null if the two posts share no network. */
@@ -85,10 +87,10 @@ final class PathSelector {
     return pair.local() < bearers.getCurrent().index || pair.remote() < report.currentBearer();
   }
 
-  /** Returns the roster's rate of the peer's end of {@code pair}, or 0 if that is no path. */
-  int getRemoteKbps(BearerPair pair) {
+  /** Returns the roster's rate of the peer's end of {@code pair}, or of its first bearer. */
+  int getRemoteKbps(@Nullable BearerPair pair) {
     Path path = findPath(pair);
-    return path == null ? 0 : path.remoteKbps;
+    return path == null ? primaryKbps : path.remoteKbps;
   }
 
   int getKbps(BearerPair pair) {
@@ -191,7 +193,7 @@ final class PathSelector {
         Math.max(TimeBase.HEARTBEAT_MILLIS, spacingMillis) * (isBusy ? BUSY_BEARER_FACTOR : 1));
   }
 
-  private @Nullable Path findPath(BearerPair pair) {
+  private @Nullable Path findPath(@Nullable BearerPair pair) {
     for (Path path : paths) {
       if (path.pair.equals(pair)) {
         return path;

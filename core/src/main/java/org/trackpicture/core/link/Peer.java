@@ -26,12 +26,14 @@ final class Peer {
   /** See {@link Links#getLastConfirmedMillis}. */
   long lastConfirmedMillis;
 
+  /** See {@link LinkLayer#setPeerLinkKbps}. */
+  int announcedKbps = Integer.MAX_VALUE;
+
   private final LinkContext context;
   private AccessLink bearer;
   private @Nullable BearerPair pair = BearerPair.PRIMARY;
   private boolean hasChangedPath;
 
-  private int configuredKbps = AccessLink.SLOW_KBPS;
   private @Nullable PeerStatus status;
   private long lastFastMillis = Long.MIN_VALUE;
 
@@ -85,8 +87,8 @@ final class Peer {
     return true;
   }
 
-  void setConfiguredKbps(int linkKbps) {
-    configuredKbps = linkKbps;
+  boolean hasWorkingPath() {
+    return pair != null && pair.local() == bearer.index;
   }
 
   void recordStatus(PeerStatus newStatus, long nowMillis) {
@@ -95,10 +97,7 @@ final class Peer {
   }
 
   int getLinkKbps() {
-    if (status != null) {
-      return status.linkKbps();
-    }
-    return pair != null && hasChangedPath ? paths.getRemoteKbps(pair) : configuredKbps;
+    return status != null ? status.linkKbps() : Math.min(announcedKbps, paths.getRemoteKbps(pair));
   }
 
   /** Returns the part of the peer's downlink that this post may use. */
@@ -145,7 +144,7 @@ final class Peer {
 
   boolean tryTransmitOneWay(byte[] datagram) {
     return pair != null
-        && pair.local() == bearer.index
+        && hasWorkingPath()
         && bearer.tryTransmitOneWay(id, pair.remote(), datagram);
   }
 }

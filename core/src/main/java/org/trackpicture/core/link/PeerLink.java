@@ -146,10 +146,10 @@ final class PeerLink {
     }
   }
 
-  /** Moves the session to the selected path, if that is another one. */
-  void followSelectedPath(long nowMillis, long activeMillis) {
+  /** Moves the session to the selected path. Returns whether that is another one. */
+  boolean followSelectedPath(long nowMillis, long activeMillis) {
     if (!peer.followSelectedPath(nowMillis)) {
-      return;
+      return false;
     }
     context.counters().pathChanges.add(1);
     peer.detector.restartExpectation(activeMillis);
@@ -159,6 +159,7 @@ final class PeerLink {
     if (peer.detector.getSharedInterest() != null) {
       session.feedback.requestAcknowledgement(nowMillis);
     }
+    return true;
   }
 
   /** Exchanges nothing with the peer until {@code endMillis}, and then starts a new session. */
@@ -173,10 +174,14 @@ final class PeerLink {
   void resumeIfDue(long nowMillis, long activeMillis) {
     if (activeMillis >= resumptionMillis) {
       resumptionMillis = NOT_SUSPENDED;
-      followSelectedPath(nowMillis, activeMillis);
-      peer.detector.forgetContact();
+      if (followSelectedPath(nowMillis, activeMillis)) {
+        peer.detector.forgetContact();
+      }
       restartSession();
       session.feedback.requestAcknowledgement(nowMillis);
+      if (!peer.hasWorkingPath()) {
+        peer.route.setIntermediate(context.intermediateSelector().applyAsInt(peer.id));
+      }
     }
   }
 

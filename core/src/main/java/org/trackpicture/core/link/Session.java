@@ -314,7 +314,7 @@ final class Session {
         !isSilent && !peer.isUnheard,
         isSilent ? peer.route.hearsProbes(nowMillis) : peer.route.hearsDirectly(nowMillis),
         updateBacklogPriority(nowMillis),
-        peer.getAccessLink().hasReceiveQueue(nowMillis),
+        peer.getAccessLink().hasReceiveQueue(),
         nowMillis <= peer.withdrawalEndMillis,
         peer.detector.isPeerLazy());
   }

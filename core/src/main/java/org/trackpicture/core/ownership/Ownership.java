@@ -27,7 +27,6 @@ public final class Ownership {
   private final LocalPost localPost;
   private final FirstEpochProposer firstEpochProposer;
   private final PartnerMonitor partnerMonitor;
-  private final LinkDegradation linkDegradation;
   private final HistoryTransfer historyTransfer;
   private final OwnershipFactory factory;
   private final LostUpdateResubmitter lostUpdateResubmitter;
@@ -43,7 +42,6 @@ public final class Ownership {
       LocalPost localPost,
       FirstEpochProposer firstEpochProposer,
       PartnerMonitor partnerMonitor,
-      LinkDegradation linkDegradation,
       HistoryTransfer historyTransfer,
       OwnershipFactory factory,
       GrantTable grants,
@@ -53,7 +51,7 @@ public final class Ownership {
     this.localPost = localPost;
     this.firstEpochProposer = firstEpochProposer;
     this.partnerMonitor = partnerMonitor;
-    this.linkDegradation = linkDegradation;
+
     this.historyTransfer = historyTransfer;
     this.factory = factory;
     lostUpdateResubmitter = factory.createLostUpdateResubmitter(resubmitter);
@@ -96,7 +94,7 @@ public final class Ownership {
       member.runDueTasks(nowMillis);
     }
     if (partnerCheckInterval.isDue(nowMillis, TimeBase.CHECK_INTERVAL_MILLIS)) {
-      linkDegradation.runDueTasks(nowMillis);
+
       partnerMonitor.refreshPartners();
       reconfigurationsByShard.values().forEach(Reconfiguration::checkMembers);
       roleConfirmation.runDueTasks(nowMillis);

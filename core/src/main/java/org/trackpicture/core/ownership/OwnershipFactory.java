@@ -36,7 +36,6 @@ public final class OwnershipFactory {
   private final LogReplication logs;
   private final Placement placement;
   private final PartnerMonitor partnerMonitor;
-  private final LinkDegradation linkDegradation;
   private final TransferPacer pacer;
 
   public OwnershipFactory(
@@ -68,7 +67,6 @@ public final class OwnershipFactory {
     placement =
         new Placement(
             clock, settings, recordLog, membership, partnerMonitor, dissemination::predictRelayId);
-    linkDegradation = new LinkDegradation(clock, settings, links, membership);
 
     pacer = new TransferPacer(clock, links, membership);
   }
@@ -81,7 +79,6 @@ public final class OwnershipFactory {
             localPost,
             new FirstEpochProposer(membership, placement),
             partnerMonitor,
-            linkDegradation,
             new HistoryTransfer(settings, messenger, membership, dissemination),
             this,
             grants,
@@ -162,7 +159,6 @@ public final class OwnershipFactory {
         membership,
         consensus,
         placement,
-        linkDegradation,
         partnerMonitor,
         new ShardRecovery(
             clock,

@@ -187,14 +187,19 @@ final class Placement {
   }
 
   /** Returns whether {@code member} cannot do its work in {@code grant}, and another post can. */
-  boolean shouldReplace(Grant grant, Incarnation member) {
+  boolean shouldReplace(Grant grant, Incarnation member, boolean hadFastOwner) {
     int localId = membership.getLocalPostId();
     int postId = member.postId();
     boolean isOwner = member.equals(grant.owner());
     boolean isSlow =
         membership.isDegraded(postId)
             || membership.getSelfAssessment().isPeerLinkOverflowing(postId);
-    if (isSlow && isOwner && shouldRelieveOwner(grant)) {
+    // A handoff would run its vote over the slow link. The plan can return a home shard later.
+    if (isSlow
+        && isOwner
+        && hadFastOwner
+        && !membership.isRadio(localId)
+        && membership.isStable(localId)) {
       return true;
     } else if (grant.owner().postId() == localId
         && grant.standbys().stream()
@@ -216,19 +221,5 @@ final class Placement {
       return !membership.isDraining(otherId) && !membership.isImpaired(otherId);
     }
     return membership.isEligible(otherId) && (isFailing || !membership.isRadio(otherId));
-  }
-
-  /**
-   * Returns whether this standby should take the shard from an owner whose fast link has fallen to
-   * a radio's rate. A handoff would run its vote over that link.
-   */
-  private boolean shouldRelieveOwner(Grant grant) {
-    int localId = membership.getLocalPostId();
-    return !membership.isRadio(localId)
-        && membership.isStable(localId)
-        && !settings
-            .shardMap()
-            .isHomeShard(
-                grant.shard(), membership.getRoster().getPost(grant.owner().postId()).name());
   }
 }

@@ -61,7 +61,6 @@ final class Reconfiguration {
   private final Membership membership;
   private final Consensus consensus;
   private final Placement placement;
-  private final LinkDegradation linkDegradation;
   private final PartnerMonitor partnerMonitor;
   private final ShardRecovery recovery;
   private final ShardMember member;
@@ -76,6 +75,8 @@ final class Reconfiguration {
   /** The group of a planned move with its owner first, or empty. */
   private List<Integer> plannedIds = List.of();
 
+  private long localFastMillis = Long.MIN_VALUE;
+  private boolean hadFastOwner;
   private boolean hasFailure;
   private long retryMillis = Long.MIN_VALUE;
   private long ballotHeldMillis;
@@ -85,7 +86,6 @@ final class Reconfiguration {
       Membership membership,
       Consensus consensus,
       Placement placement,
-      LinkDegradation linkDegradation,
       PartnerMonitor partnerMonitor,
       ShardRecovery recovery,
       ShardMember member,
@@ -94,7 +94,7 @@ final class Reconfiguration {
     this.membership = membership;
     this.consensus = consensus;
     this.placement = placement;
-    this.linkDegradation = linkDegradation;
+
     this.partnerMonitor = partnerMonitor;
     this.recovery = recovery;
     this.member = member;
@@ -122,6 +122,9 @@ final class Reconfiguration {
 
   /** Reacts to failed members, and continues a copy. This is on the critical path of a takeover. */
   void checkMembers() {
+    hadFastOwner |= !membership.isRadio(grant.owner().postId());
+    localFastMillis =
+        membership.isRadio(local.postId()) ? localFastMillis : clock.getMonotonicMillis();
     State state = getState();
     Incarnation delegate = proposer.getDelegate();
     if (state == State.PROPOSED && delegate != null) {
@@ -131,7 +134,7 @@ final class Reconfiguration {
       return;
     }
     dropFailedCandidates();
-    if (!membership.hasQuorumContact() || linkDegradation.defersToPartner(grant)) {
+    if (!membership.hasQuorumContact() || defersToPartner()) {
       hasFailure = false;
       setCandidates(List.of(), false);
     } else if (partners.isEmpty()) {
@@ -144,11 +147,21 @@ final class Reconfiguration {
     }
   }
 
+  /** A post whose link has just become slow has ended its sessions, and its partners replace it. */
+  private boolean defersToPartner() {
+    return membership.isRadio(local.postId())
+        && localFastMillis > clock.getMonotonicMillis() - PartnerMonitor.DEFERRAL_MILLIS
+        && partners.stream()
+            .anyMatch(
+                partner -> !membership.isRadio(partner.postId()) && membership.isAlive(partner));
+  }
+
   private Map<Incarnation, Verdict> assessPartners() {
     Map<Incarnation, Verdict> verdicts = new LinkedHashMap<>();
     for (Incarnation partner : partners) {
       Verdict verdict = partnerMonitor.assessPartner(partner);
-      boolean hasFailed = verdict == Verdict.FAILED || placement.shouldReplace(grant, partner);
+      boolean hasFailed =
+          verdict == Verdict.FAILED || placement.shouldReplace(grant, partner, hadFastOwner);
       verdicts.put(partner, hasFailed ? Verdict.FAILED : verdict);
     }
     // A jammed radio misses another radio first. The fast member hears both, and sees which it is.
@@ -381,9 +394,7 @@ final class Reconfiguration {
   /** Starts planned moves, and recovers a shard without a running member. */
   void checkPlacement() {
     recovery.recordLiveness();
-    if (getState() == State.PROPOSED
-        || !membership.hasQuorumContact()
-        || linkDegradation.defersToPartner(grant)) {
+    if (getState() == State.PROPOSED || !membership.hasQuorumContact() || defersToPartner()) {
       return;
     }
     recovery.runDueTasks();

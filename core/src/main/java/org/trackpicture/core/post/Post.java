@@ -36,6 +36,7 @@ import org.trackpicture.core.ingress.Ingress;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.LinkLayer;
 import org.trackpicture.core.link.LinkListener;
+import org.trackpicture.core.link.LossRecovery;
 import org.trackpicture.core.merge.AliasRouter;
 import org.trackpicture.core.merge.MergeCoordinator;
 import org.trackpicture.core.merge.MergeIndex;
@@ -116,7 +117,8 @@ public final class Post {
             initialRoster,
             localPostId,
             linkKbps,
-            new LinkEvents());
+            new LinkEvents(),
+            LossRecovery.AUTOMATIC);
     localPost = new LocalPost(localPostId, initialRoster, clock.getWallMillis(), random);
     messenger =
         new Messenger(

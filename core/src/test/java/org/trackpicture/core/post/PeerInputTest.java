@@ -22,6 +22,7 @@ import org.trackpicture.core.host.ManualClock;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.LinkLayer;
 import org.trackpicture.core.link.LinkListener;
+import org.trackpicture.core.link.LossRecovery;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.ShardMap;
@@ -69,7 +70,8 @@ class PeerInputTest {
             roster,
             PEER_ID,
             LINK_KBPS,
-            discarding);
+            discarding,
+            LossRecovery.AUTOMATIC);
   }
 
   @ParameterizedTest

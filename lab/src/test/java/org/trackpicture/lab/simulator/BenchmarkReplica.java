@@ -14,6 +14,7 @@ import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.LinkLayer;
 import org.trackpicture.core.link.LinkListener;
+import org.trackpicture.core.link.LossRecovery;
 import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.replication.PictureListener;
 import org.trackpicture.core.track.TrackState;
@@ -44,7 +45,15 @@ final class BenchmarkReplica implements Clock, ClusterView, LinkListener, Pictur
     SplittableRandom random = new SplittableRandom(postId);
     links =
         new LinkLayer(
-            this, random, network, counters, cluster.roster, postId, getLinkKbps(postId), this);
+            this,
+            random,
+            network,
+            counters,
+            cluster.roster,
+            postId,
+            getLinkKbps(postId),
+            this,
+            LossRecovery.AUTOMATIC);
     dissemination =
         new Dissemination(
             this,

@@ -59,13 +59,13 @@ class DegradedLinksTest {
 
   @Test
   void postShedsRolesWhileItsLinkIsSlowAndResumesThemAt1500Kbps() {
-    ResultCounts results = checkSlowLink(4_000);
+    ResultCounts results = checkSlowLink(4_000, List.of("p2", "p2"));
     assertThat(results.acceptedCount).isGreaterThan(results.getTotalCount() * 95 / 100);
   }
 
   @Test
   void postWithSlowLinkRefusesWhatItCannotCarry() {
-    assertThat(checkSlowLink(10_000).overloadedCount).isPositive();
+    assertThat(checkSlowLink(10_000, List.of()).overloadedCount).isPositive();
   }
 
   @Test
@@ -93,8 +93,8 @@ class DegradedLinksTest {
     }
   }
 
-  /** Returns the results at the slow post. */
-  private static ResultCounts checkSlowLink(int reportsPerSecond) {
+  /** Returns the results at the slow post, whose home shards return if its link can carry them. */
+  private static ResultCounts checkSlowLink(int reportsPerSecond, List<String> expectedHomeNames) {
     LoadedCluster loaded = startCluster(LinkClass.LONG_SATELLITE, 4, reportsPerSecond);
     Machine degraded = loaded.cluster.getMachine(2);
     List<Grant> unaffectedGrants =
@@ -103,11 +103,13 @@ class DegradedLinksTest {
     degraded.setLinkClass(LinkClass.LONG_SATELLITE_AT_256_KBPS);
     loaded.runForMillis(12_000);
     assertThat(getRelayId(degraded)).isNotNegative();
-    assertThat(loaded.getGrants().stream().filter(grant -> isMember(grant, degraded)))
-        .extracting(grant -> loaded.cluster.settings.shardMap().getHomeName(grant.shard()))
-        .containsExactly("p2", "p2");
+    assertThat(loaded.getGrants())
+        .noneMatch(grant -> isMember(grant, degraded) && !isHomeShard(loaded, grant));
 
     loaded.runForMillis(13_000);
+    assertThat(loaded.getGrants().stream().filter(grant -> isMember(grant, degraded)))
+        .extracting(grant -> loaded.cluster.settings.shardMap().getHomeName(grant.shard()))
+        .isEqualTo(expectedHomeNames);
     loaded.startWindow(5_000);
     loaded.runForMillis(10_000);
     ResultCounts results = loaded.getResultCounts(degraded);
@@ -127,9 +129,7 @@ class DegradedLinksTest {
     LoadedCluster loaded = startCluster(LinkClass.LONG_SATELLITE, 8, 6_000, standbyCount);
     Machine degraded = loaded.cluster.getMachine(2);
     List<Grant> keptGrants =
-        loaded.getGrants().stream()
-            .filter(grant -> !isMember(grant, degraded) || isHomeShard(loaded, grant))
-            .toList();
+        loaded.getGrants().stream().filter(grant -> !isMember(grant, degraded)).toList();
     loaded.startWindow(10_000);
 
     degraded.setLinkClass(LinkClass.LONG_SATELLITE_AT_256_KBPS);

@@ -15,7 +15,8 @@ final class DegradedOwnerTest {
     degradeOwnerLink(script);
     script.standby.crashProcess();
 
-    script.runForMillis(6_000);
+    // It defers while other posts still count the standby as alive.
+    script.runForMillis(3_000);
     assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
     script.runForMillis(3_000);
 

@@ -21,6 +21,7 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.LinkLayer;
 import org.trackpicture.core.link.LinkListener;
+import org.trackpicture.core.link.LossRecovery;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
@@ -484,7 +485,8 @@ class FederationTest {
 
               @Override
               public void onSessionReset(int peerId) {}
-            });
+            },
+            LossRecovery.AUTOMATIC);
     federation.observer =
         (cluster, datagram) -> {
           if (cluster == bravo)

@@ -83,7 +83,6 @@ class StallLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "link-rate-fall", message = "stall in ms")
   void linkFallsToTheRateOfARadio() {
     assertStallsWithinLimit(
         3,

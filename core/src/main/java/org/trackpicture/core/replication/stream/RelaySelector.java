@@ -107,7 +107,7 @@ final class RelaySelector {
   /** {@code hasMirror} accepts a post at which the stream would continue without a new start. */
   void runDueTasks(IntPredicate hasMirror, long nowMillis) {
     if (!view.isRadio(view.getLocalPostId())
-        || (relayId != NONE && !view.getRoster().isMember(relayId))) {
+        || (relayId != NONE && (!view.getRoster().isMember(relayId) || hasDegradedWithRelay()))) {
       setRelay(NONE);
       return;
     }
@@ -250,6 +250,12 @@ final class RelaySelector {
     backupDueMillis = nextRankingMillis;
     hasRelayLostStream = false;
     replaceableSinceMillis = 0;
+  }
+
+  private boolean hasDegradedWithRelay() {
+    return view.isDegraded(view.getLocalPostId())
+        && view.isDegraded(relayId)
+        && view.isEligible(relayId);
   }
 
   private boolean hasJustDegraded() {
