@@ -20,7 +20,7 @@ public final class LogPreview {
   private static final int MIN_LEAD_MILLIS = 150;
 
   /** Covers the usual jitter of a commit. Releases stop waiting for a shard that takes longer. */
-  private static final int COMMIT_MARGIN_MILLIS = 40;
+  private static final int COMMIT_MARGIN_MILLIS = 70;
 
   /** A radio holds every state that is newer than a preview, so unusually old ones are left out. */
   private static final int MAX_EXTRA_AGE_MILLIS = 250;

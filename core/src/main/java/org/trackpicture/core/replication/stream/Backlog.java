@@ -125,26 +125,20 @@ final class Backlog {
 
   /**
    * The entries of one frame: a range of slots if {@code isSweep}, or else creations and drops. It
-   * leaves out the changes of the last {@code delayMillis}.
+   * leaves out the changes of the last {@code holdMillis}.
    */
-  record Selection(Group group, boolean isSweep, List<ReplicaEntry> entries, long delayMillis) {}
+  record Selection(Group group, boolean isSweep, List<ReplicaEntry> entries, long holdMillis) {}
 
   private final Group[] groups =
       IntStream.range(0, 2 * Priority.ALL.size()).mapToObj(Group::new).toArray(Group[]::new);
   private final double[] sharesByPriority = new double[Priority.ALL.size()];
   private BitSet distantShards = new BitSet();
   private @Nullable ReplicaEntry[] entriesBySlot = {};
-  private long maxHoldMillis;
 
   /**
    * Every change then waits equally long, which takes the fewest bits, in one sweep per priority.
    */
   boolean isOverloaded;
-
-  /** Limits the time for which a sweep skips a change that a later report may supersede. */
-  void setMaxHoldMillis(long maxHoldMillis) {
-    this.maxHoldMillis = maxHoldMillis;
-  }
 
   /** Sets the shards whose reports are forwarded to their owner over a link with a long delay. */
   void setDistantShards(BitSet shards) {
@@ -181,6 +175,12 @@ final class Backlog {
         .anyMatch(
             group ->
                 (slot >= 0 && group.sweep.containsSlot(slot)) || group.queue.containsKey(entry));
+  }
+
+  /** Returns whether a creation or drop that is in no burst has waited since before the time. */
+  boolean hasQueuedBefore(long endMillis) {
+    return Arrays.stream(groups)
+        .anyMatch(group -> !group.priority.isBulk() && group.getOldestQueuedMillis() < endMillis);
   }
 
   /** Returns the waiting creations and drops. */
@@ -258,11 +258,10 @@ final class Backlog {
       return new Selection(group, false, entries, 0);
     }
     long holdMillis = getHoldMillis(group, nowMillis);
-    long delayMillis = isOverloaded ? Math.max(0, holdMillis) : 0;
     IntArrayList slots =
         group.sweep.selectSlots(
             group.sweepEstimate.getStateCount(budgetBytes),
-            slot -> isDue(slot, nowMillis - group.sweep.getSinceMillis(slot), holdMillis),
+            slot -> nowMillis - group.sweep.getSinceMillis(slot) >= holdMillis,
             slot ->
                 textBudget.tryAddState(
                     Objects.requireNonNull(entriesBySlot[slot]).getState(), slot));
@@ -271,25 +270,15 @@ final class Backlog {
       entries.add(Objects.requireNonNull(entriesBySlot[slots.getInt(index)]));
       removeSlot(slots.getInt(index));
     }
-    return new Selection(group, true, entries, delayMillis);
+    return new Selection(group, true, entries, holdMillis);
   }
 
   /** Returns the age up to which a change can wait one more pass without becoming the oldest. */
   private long getHoldMillis(Group group, long nowMillis) {
     long ageMillis = nowMillis - group.sweep.getOldestMillis();
-    return group.priority.getAdvanceMillis() > 0
-        ? 0
-        : Math.min(
-            maxHoldMillis, ageMillis - Math.max(MIN_PASS_MILLIS, ageMillis / MAX_PASSES_PER_AGE));
-  }
-
-  /**
-   * A track waits only if its next report, which can be a quarter early, may supersede this one.
-   */
-  private boolean isDue(int slot, long ageMillis, long holdMillis) {
-    return ageMillis >= holdMillis
-        || (!isOverloaded
-            && Objects.requireNonNull(entriesBySlot[slot]).intervalMillis * 3L / 4 > holdMillis);
+    return isOverloaded && group.priority.getAdvanceMillis() == 0
+        ? Math.max(0, ageMillis - Math.max(MIN_PASS_MILLIS, ageMillis / MAX_PASSES_PER_AGE))
+        : 0;
   }
 
   private @Nullable Group selectGroup(long minAgeMillis, long nowMillis) {

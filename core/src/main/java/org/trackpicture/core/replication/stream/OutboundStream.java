@@ -18,6 +18,7 @@ import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.channel.Previews;
@@ -38,9 +39,6 @@ final class OutboundStream {
 
   /** A lost standby can have saved updates for this long after its last as-of time. */
   private static final long UNSENT_TAIL_MILLIS = 500;
-
-  /** A stream whose oldest saved change is younger shows it within the promised lag. */
-  private static final long MAX_CURRENT_AGE_MILLIS = 1_200;
 
   /** A report that is forwarded over a link with this delay loses at least twice as much. */
   private static final int MIN_LONG_DELAY_MILLIS = 100;
@@ -372,13 +370,13 @@ final class OutboundStream {
       resumedCursors.clear();
     }
     if (nowMillis - lastMaintenanceMillis >= MAINTENANCE_INTERVAL_MILLIS) {
-      unsent.updateLoad((nowMillis - lastMaintenanceMillis) * linkBytesPerSecond / 1000);
+      unsent.updateLoad((nowMillis - lastMaintenanceMillis) * linkBytesPerSecond / 1000, nowMillis);
       unsent.setDistantShards(findDistantShards());
       // A link with room has repairs instead, and a long backlog gains nothing.
       takesPreviews =
           view.isRadio(getPeerId())
               && unsent.isBusy(takesPreviews)
-              && unsent.getOldestMillis(false) > nowMillis - MAX_CURRENT_AGE_MILLIS;
+              && unsent.getOldestMillis(false) > nowMillis - TimeBase.LAG_BOUND_MILLIS;
       lastMaintenanceMillis = nowMillis;
       sendDigest(nowMillis);
       // A source that has since got every tombstone, as a new standby does, can complete the shard.

@@ -20,8 +20,8 @@ import org.trackpicture.core.track.TrackState;
  * lost frames, because it would otherwise bring back the delay that a preview saves.
  */
 final class ReleaseSender {
-  /** Each full datagram of a radio can have a release. */
-  private static final int MIN_INTERVAL_MILLIS = 30;
+  /** Every second datagram of a radio has a release. */
+  private static final int MIN_INTERVAL_MILLIS = 50;
 
   /** Limits the lists of late shards to 3% of a radio. */
   private static final int MILLIS_PER_LATE_SHARD = 2;

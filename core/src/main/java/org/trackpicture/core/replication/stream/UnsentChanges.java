@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.TrackEncoder;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
@@ -53,11 +54,10 @@ final class UnsentChanges {
   private static final double FULL_LOAD = 0.9;
   private static final long FULL_LOAD_INTERVAL_MILLIS = 560;
 
-  /** Holding shortens the backlog of a lasting overload, but delays the end of a temporary one. */
-  private static final int HOLD_MILLIS_PER_OVERLOAD = 10_000;
+  private static final int LASTING_LOAD_SAMPLE_COUNT = 8;
 
   // A track's change of sweep costs bits, so an overload ends at a lower load than it starts.
-  private static final double MIN_OVERLOAD = 1.6;
+  private static final double MIN_OVERLOAD = 1.5;
   private static final double MIN_LASTING_OVERLOAD = 1.3;
 
   private final TrackEncoder encoder;
@@ -72,6 +72,7 @@ final class UnsentChanges {
   private int[] slotHints = {};
 
   private double load;
+  private double lastingLoad;
   private boolean isCompacting;
   private int changeCount;
   private long queueEmptiedMillis = AsOfTimes.NEVER_MILLIS;
@@ -94,11 +95,15 @@ final class UnsentChanges {
   }
 
   /** Compares the changes since the last call with the {@code linkByteCount} of that time. */
-  void updateLoad(long linkByteCount) {
+  void updateLoad(long linkByteCount, long nowMillis) {
     load = changeCount * sweepEstimate.getBytesPerState() / linkByteCount;
     changeCount = 0;
-    backlog.isOverloaded = load > (backlog.isOverloaded ? MIN_LASTING_OVERLOAD : MIN_OVERLOAD);
-    backlog.setMaxHoldMillis((long) ((load - 1) * HOLD_MILLIS_PER_OVERLOAD));
+    // New tracks raise the cost of all states until the codec has learned their periods.
+    boolean isLoading = backlog.hasQueuedBefore(nowMillis - TimeBase.LAG_BOUND_MILLIS);
+    lastingLoad +=
+        ((isLoading ? Math.min(1, load) : load) - lastingLoad) / LASTING_LOAD_SAMPLE_COUNT;
+    backlog.isOverloaded =
+        lastingLoad > (backlog.isOverloaded ? MIN_LASTING_OVERLOAD : MIN_OVERLOAD);
   }
 
   /** {@code wasBusy} is the previous result, so that a load at the limit does not alternate. */
@@ -274,7 +279,7 @@ final class UnsentChanges {
             group.getCodecGroup(),
             previewTime,
             cursor,
-            clusterMillis - selection.delayMillis());
+            clusterMillis - selection.holdMillis());
     backlog.recordFrame(selection, batch.encodedStates().length, states.size());
     if (selection.isSweep()) {
       sweepEstimate.addFrame(batch.encodedStates().length, states.size());

@@ -20,16 +20,15 @@ class BacklogHoldTest {
 
   @BeforeEach
   void allowHolding() {
-    backlog.setMaxHoldMillis(10_000);
+    backlog.isOverloaded = true;
   }
 
-  private ReplicaEntry addChange(Priority priority, int intervalMillis, long ageMillis) {
+  private ReplicaEntry addChange(Priority priority, long ageMillis) {
     int slot = slotCount++;
     TrackState state =
         new TrackState(
             "track" + slot, 2, 1, 0, new Observation(0, 0, 0, 0, 0, 0), Attributes.NONE, false);
     ReplicaEntry entry = new ReplicaEntry(0, slot, slot, state, 0);
-    entry.intervalMillis = intervalMillis;
     backlog.addEntry(entry, slot, priority, NOW_MILLIS - ageMillis);
     return entry;
   }
@@ -40,36 +39,36 @@ class BacklogHoldTest {
   }
 
   @Test
-  void longBacklogHoldsOnlyRecentChangesOfFrequentTracks() {
-    ReplicaEntry frequent = addChange(Priority.ROUTINE, 2_000, 100);
-    ReplicaEntry rare = addChange(Priority.ROUTINE, 10_000, 100);
-    ReplicaEntry oldest = addChange(Priority.ROUTINE, 2_000, 5_000);
+  void longBacklogHoldsRecentChanges() {
+    ReplicaEntry recent = addChange(Priority.ROUTINE, 100);
+    ReplicaEntry old = addChange(Priority.ROUTINE, 3_600);
+    ReplicaEntry oldest = addChange(Priority.ROUTINE, 5_000);
 
-    assertThat(takeFrame()).containsExactly(rare, oldest);
-    assertThat(takeFrame()).as("frame of an otherwise idle link").containsExactly(frequent);
+    assertThat(takeFrame()).containsExactly(old, oldest);
+    assertThat(takeFrame()).as("frame of an otherwise idle link").containsExactly(recent);
   }
 
   @Test
   void shortBacklogHoldsNothing() {
-    addChange(Priority.ROUTINE, 100, 50);
-    addChange(Priority.ROUTINE, 100, 1_000);
+    addChange(Priority.ROUTINE, 50);
+    addChange(Priority.ROUTINE, 1_000);
 
     assertThat(takeFrame()).hasSize(2);
   }
 
   @Test
   void linkWithoutLastingOverloadHoldsNothing() {
-    backlog.setMaxHoldMillis(0);
-    addChange(Priority.ROUTINE, 2_000, 100);
-    addChange(Priority.ROUTINE, 2_000, 5_000);
+    backlog.isOverloaded = false;
+    addChange(Priority.ROUTINE, 100);
+    addChange(Priority.ROUTINE, 5_000);
 
     assertThat(takeFrame()).hasSize(2);
   }
 
   @Test
   void catchUpHoldsNothing() {
-    addChange(Priority.CATCH_UP, 2_000, 100);
-    addChange(Priority.CATCH_UP, 2_000, 5_000);
+    addChange(Priority.CATCH_UP, 100);
+    addChange(Priority.CATCH_UP, 5_000);
 
     assertThat(takeFrame()).hasSize(2);
   }
