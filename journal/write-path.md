@@ -47,6 +47,10 @@ the hidden facts. The rule must hold for the facts that the version carries too,
 | A forwarded track, at each end | The last report, replaced by each update | The first report, and the position in fields | |
 | The state history, for 20 s | 16 bytes per update | About 10 | Varints, in the form of every other move |
 
+## Real posts
+
+The question for a quiet machine with 32 cores: does one owner save 350,000 reports/s over HTTP, with sockets and syncs, and which thread limits it?
+
 ## Formats
 
 `PackedCodec` derives a dense form from a record's components, and replaces the hand-written formats of facts, views, requests and shard records.
