@@ -51,6 +51,24 @@ the hidden facts. The rule must hold for the facts that the version carries too,
 
 The question for a quiet machine with 32 cores: does one owner save 350,000 reports/s over HTTP, with sockets and syncs, and which thread limits it?
 
+**It does not.** `scenarios/busy-owner.toml` has three posts and 120,000 tracks, of which Kestrel receives seven ninths. It is a standby of the rest. The host of
+these runs withheld 22% of the busy processor time. The first two rows ran side by side, each build on half of the cores.
+
+| Load, reports/s | Build | Protocol thread, cores | Collector, cores | Resident, MiB | Failed, with the first load |
+| --- | --- | --- | --- | --- | --- |
+| 130,000 | `5296f289` | 0.81, 0.79, 0.78 | 0.68, 0.56, 0.48 | 1,332, 1,255, 1,262 | 14%, 0.7%, 2.0% |
+| 130,000 | With these changes, and those of the codec and the host | 0.64, 0.69, 0.69 | 0.40, 0.25, 0.19 | 847, 784, 780 | 19%, 0.3%, 0 |
+| 130,000 | The same, alone | 0.62 | 0.19 | 813 | 0 |
+| 450,000 | The same, alone | 0.54 | 0.28 | 924 | 78% |
+
+At 450,000 the load generator itself fell 20 s behind, so that run shows no limit of the post. At 130,000, a report costs 4.8 µs, which implies 210,000 reports/s,
+or 160,000 owned ones. That is three times the floor.
+
+**What stands in the way.** In that thread's profile, lookups in the log are 19%, and the first reads of requests that an HTTP thread has created 7%. Both are
+cache misses, although they overlap. The post encodes its entries (8%) and then decodes them again (7%), because the log's decoder must be able to serve a snapshot.
+It decodes each entry of a shard that it stands by for twice, once for its log and once for its replica. Without all of these, one thread would reach about 330,000, so the target also
+needs the shards to be sequenced on several threads. After this profile, a standby's lookups were staged like an owner's, which saved about 6% of its time in one pair of runs.
+
 ## Formats
 
 `PackedCodec` derives a dense form from a record's components, and replaces the hand-written formats of facts, views, requests and shard records.

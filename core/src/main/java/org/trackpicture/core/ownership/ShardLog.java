@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -93,24 +94,30 @@ public final class ShardLog {
     };
   }
 
-  /**
-   * Loads what the sequencing of {@code requests} reads. The cache misses of a short loop overlap,
-   * whereas those of one request would come one after another.
-   */
+  /** Loads what the sequencing of {@code requests} reads. */
   void prefetchTracks(List<Request> requests) {
-    int[] slots = new int[requests.size()];
-    Arrays.setAll(slots, position -> requests.get(position).trackId().hashCode());
+    for (int slot : prefetchSlots(requests, Request::trackId)) {
+      Attributes attributes = slot < 0 ? Attributes.NONE : tracks.get(slot).getAttributes();
+      Description stated = attributes.facts().stated();
+      prefetchSum += attributes.label().length() + (stated == null ? 0 : stated.getFieldMask());
+    }
+  }
+
+  /**
+   * Returns the slot of each item, or -1. The cache misses of a short loop overlap, whereas those
+   * of one lookup come one after another.
+   */
+  private <T> int[] prefetchSlots(List<T> items, Function<T, String> getId) {
+    int[] slots = new int[items.size()];
+    Arrays.setAll(slots, position -> getId.apply(items.get(position)).hashCode());
     for (int position = 0; position < slots.length; position++) {
       slots[position] = slotIndex.guessSlot(slots[position]);
     }
     for (int slot : slots) {
       prefetchSum += slot < 0 ? 0 : tracks.get(slot).getVersion() + tracks.get(slot).id.length();
     }
-    for (int slot : slots) {
-      Attributes attributes = slot < 0 ? Attributes.NONE : tracks.get(slot).getAttributes();
-      Description stated = attributes.facts().stated();
-      prefetchSum += attributes.label().length() + (stated == null ? 0 : stated.getFieldMask());
-    }
+    Arrays.setAll(slots, position -> slotIndex.findSlot(getId.apply(items.get(position))));
+    return slots;
   }
 
   /**
@@ -185,6 +192,7 @@ public final class ShardLog {
   List<TrackState> applyBatch(LogBatch batch) {
     batch.collectedIds().forEach(this::removeTrack);
     List<TrackState> replacedStates = new ArrayList<>(batch.states().size());
+    prefetchSlots(batch.states(), TrackState::id);
     for (TrackState state : batch.states()) {
       TrackState replaced = getTrack(state.id());
       putTrack(state);
