@@ -67,7 +67,8 @@ record PostProcess(
         createProcessBuilder(
             spec.overloadsMachine() ? List.of("-XX:TieredStopAtLevel=1") : List.of());
     if (namespace != null) {
-      builder.command().addAll(0, List.of("ip", "netns", "exec", namespace));
+      // `ip netns exec` would mount another /sys, in which the post cannot read its quota.
+      builder.command().addAll(0, List.of("nsenter", "--net=/var/run/netns/" + namespace));
     }
     // In its own session the post outlives the caller's terminal and process group.
     SystemCommand.findProgram("setsid")

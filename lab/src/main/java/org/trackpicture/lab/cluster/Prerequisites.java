@@ -41,6 +41,8 @@ public final class Prerequisites {
             "iproute2",
             "bridge",
             "iproute2",
+            "nsenter",
+            "util-linux",
             "nft",
             "nftables",
             "ethtool",
