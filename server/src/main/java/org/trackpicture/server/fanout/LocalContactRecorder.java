@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
@@ -13,16 +14,34 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.server.post.PostHandle;
+import org.trackpicture.server.task.TaskErrors;
 
 /**
  * Passes every submission's results to {@code contacts}, whichever protocol it came by. A cut-off
  * post does not wait for the result of a report that it cannot save, since that can take 4.5 s.
  */
-public record LocalContactRecorder(PostHandle post, LocalContacts contacts) implements PostHandle {
+public final class LocalContactRecorder implements PostHandle {
   /** A post that loses its link notices that after about this time. */
   private static final long FIRST_CHECK_DELAY_MILLIS = 1_000;
 
   private static final long CHECK_INTERVAL_MILLIS = 200;
+
+  private static final Executor TIMER =
+      CompletableFuture.delayedExecutor(
+          CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
+
+  private record Pending(List<Request> requests, CompletableFuture<?> answer, long checkAtNanos) {}
+
+  private final PostHandle post;
+  private final LocalContacts contacts;
+
+  /** Submissions share a timer, which runs while this is not empty. */
+  private List<Pending> pendingSubmissions = new ArrayList<>();
+
+  public LocalContactRecorder(PostHandle post, LocalContacts contacts) {
+    this.post = post;
+    this.contacts = contacts;
+  }
 
   @Override
   public CompletableFuture<List<Result>> submitRequests(String clientId, List<Request> requests) {
@@ -33,7 +52,13 @@ public record LocalContactRecorder(PostHandle post, LocalContacts contacts) impl
   public CompletableFuture<List<Result>> submitRequests(
       String clientId, long elapsedMillis, List<Request> requests) {
     CompletableFuture<List<Result>> answer = post.submitRequests(clientId, elapsedMillis, requests);
-    addPendingReports(requests, answer, FIRST_CHECK_DELAY_MILLIS);
+    checkSubmission(
+        new Pending(
+            requests,
+            answer,
+            System.nanoTime()
+                + TimeUnit.MILLISECONDS.toNanos(FIRST_CHECK_DELAY_MILLIS - CHECK_INTERVAL_MILLIS)),
+        true);
     return answer.thenApply(
         results -> {
           contacts.addResults(
@@ -44,22 +69,37 @@ public record LocalContactRecorder(PostHandle post, LocalContacts contacts) impl
         });
   }
 
-  /** Repeats itself after {@code delayMillis}, until {@code answer} has completed. */
-  private void addPendingReports(
-      List<Request> requests, CompletableFuture<List<Result>> answer, long delayMillis) {
-    if (answer.isDone() || requests.isEmpty()) {
+  /** Keeps {@code pending} for the next check, until its answer has completed. */
+  private void checkSubmission(Pending pending, boolean isDue) {
+    if (pending.answer().isDone() || pending.requests().isEmpty()) {
       return;
     }
-    PostStatus status = post.getStatus();
-    List<Request> remaining =
-        status.state() == PostStatus.State.CUT_OFF
-            ? addUnsavableReports(requests, status)
-            : requests;
-    CompletableFuture<?> unused =
-        answer
-            .copy()
-            .completeOnTimeout(List.of(), delayMillis, TimeUnit.MILLISECONDS)
-            .thenRun(() -> addPendingReports(remaining, answer, CHECK_INTERVAL_MILLIS));
+    PostStatus status = isDue ? post.getStatus() : null;
+    addPending(
+        status != null && status.state() == PostStatus.State.CUT_OFF
+            ? new Pending(
+                addUnsavableReports(pending.requests(), status),
+                pending.answer(),
+                pending.checkAtNanos())
+            : pending);
+  }
+
+  private synchronized void addPending(Pending pending) {
+    if (pendingSubmissions.isEmpty()) {
+      TIMER.execute(() -> TaskErrors.runTask(this::checkPendingSubmissions));
+    }
+    pendingSubmissions.add(pending);
+  }
+
+  private void checkPendingSubmissions() {
+    List<Pending> submissions;
+    synchronized (this) {
+      submissions = pendingSubmissions;
+      pendingSubmissions = new ArrayList<>();
+    }
+    long nowNanos = System.nanoTime();
+    submissions.forEach(
+        pending -> checkSubmission(pending, nowNanos - pending.checkAtNanos() >= 0));
   }
 
   /** Returns the other requests. */
