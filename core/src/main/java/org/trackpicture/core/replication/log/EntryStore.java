@@ -36,6 +36,7 @@ final class EntryStore {
   private LogPosition commit = LogPosition.NONE;
   private long byteCount;
   private long addedByteCount;
+  private long addedUpdateCount;
   private long extensionEndMillis = Long.MIN_VALUE;
 
   /** Returns the last position that is known to be saved. */
@@ -43,17 +44,23 @@ final class EntryStore {
     return commit;
   }
 
+  /** Includes duplicates, which take as much of the link. */
   long getAddedByteCount() {
     return addedByteCount;
   }
 
+  long getAddedUpdateCount() {
+    return addedUpdateCount;
+  }
+
   /** Returns false if the store already has {@code entry}. */
   boolean addEntry(LogEntry entry, long nowMillis) {
+    addedByteCount += entry.getByteCount();
+    addedUpdateCount += entry.end().index() - entry.previous().index();
     if (!entries.addEntry(entry, nowMillis)) {
       return false;
     }
     byteCount += entry.getByteCount();
-    addedByteCount += entry.getByteCount();
     if (entry.startsEpoch() && isSaved(entry.end())) {
       markSaved(entry.previous());
     }

@@ -116,7 +116,7 @@ final class FollowerSession {
   private void writeForwards(long nowMillis) {
     while (!forwards.isEmpty()) {
       if (nowMillis - forwards.getFirst().sinceMillis() > MAX_FORWARD_WAIT_MILLIS
-          || view.isRadio(peerId)
+          || view.hasRadioEnd(peerId)
           || view.takesStreams(peerId)) {
         counters.incrementCounter("picture_forwards_dropped");
         forwards.removeFirst();

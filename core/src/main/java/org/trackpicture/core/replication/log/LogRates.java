@@ -14,16 +14,17 @@ import org.trackpicture.core.track.Generations;
 final class LogRates {
   private static final long SAMPLE_INTERVAL_MILLIS = 500;
 
-  /** The logs fit a link up to this share of it. */
+  /** Entries at this share fill a narrow link, with their headers and other traffic. */
+  private static final double NARROW_LINK_SHARE = 0.6;
+
+  /** Any other link is left to the owners' refusals up to this share; see {@link #hasNarrowLink}. */
   private static final double MAX_LINK_SHARE = 0.8;
 
-  private static final double MIN_UPDATES_PER_MILLISECOND = 0.001;
+  /** A post follows the logs again once they fit this share of its link. */
+  private static final double RESUMPTION_LINK_SHARE = 0.5;
 
   /** The logs are tried again after this time, since their updates may have become smaller. */
   private static final long RETRY_INTERVAL_MILLIS = 600_000;
-
-  /** Entries at this share fill a link, with their headers, duplicates and other traffic. */
-  private static final double FULL_LINK_SHARE = 0.6;
 
   /** A shorter growth of the lag on a full link can be a burst. */
   private static final long MAX_LAG_GROWTH_MILLIS = 3_000;
@@ -33,24 +34,16 @@ final class LogRates {
 
   private static final class ShardRate {
     long byteCount;
-
     double kbps;
 
-    /** Unlike {@code kbps}, this rate falls as fast as it rises. */
-    double recentKbps;
+    /** The rate in the last sample alone. */
+    double sampleKbps;
+
+    /** The watermark when the link became full. */
+    long fullWatermark;
 
     ShardPosition windowStart = new ShardPosition(0, 0, AsOfTimes.NEVER_MILLIS);
     double updatesPerMillisecond;
-    long windowStartByteCount;
-
-    /** The rate of the entries by their as-of times, which a full link does not limit. */
-    double writtenKbps;
-
-    /**
-     * The lower {@code writtenKbps} of the last two windows if the last had {@link
-     * #LASTING_UPDATES_PER_TRACK}, or 0. One window alone can hold the backlog of a takeover.
-     */
-    double lastingKbps;
 
     /** The mean lag of about the last 2 s. */
     double meanLagMillis;
@@ -60,14 +53,14 @@ final class LogRates {
   private final List<ReplicatedLog> logs;
   private final List<ShardRate> rates;
   private long sampleMillis;
-
-  private boolean isOverloaded;
-
-  /** The link rate that each update per millisecond needed at the start of the overload. */
-  private double overloadBitsPerUpdate;
-
-  private long overloadStartMillis;
+  private long addedUpdateCount;
+  private long fullMillis;
   private long lagGrowthMillis;
+  private boolean isOverloaded;
+  private long overloadStartMillis;
+
+  /** The size of the updates that have filled the link. */
+  private double overloadBitsPerUpdate;
 
   LogRates(ClusterView view, List<ReplicatedLog> logs) {
     this.view = view;
@@ -82,8 +75,7 @@ final class LogRates {
 
   /** Returns whether {@code postId} follows the logs, and not a compacted stream. */
   boolean followsLogs(int postId) {
-    return !view.isRadio(postId)
-        && !(postId == view.getLocalPostId() ? isOverloaded : view.takesStreams(postId));
+    return !view.isRadio(postId) && !(postId == view.getLocalPostId() ? isOverloaded : view.takesStreams(postId));
   }
 
   /**
@@ -100,12 +92,16 @@ final class LogRates {
     sampleMillis = nowMillis;
     logs.forEach(log -> sampleEntries(rates.get(log.getShard()), log.getStore(), elapsedMillis));
     logs.forEach(log -> sampleWatermark(rates.get(log.getShard()), log.getShardReplica()));
-    double updatesPerMillisecond = sumRates(rate -> rate.updatesPerMillisecond);
+    long previousCount = addedUpdateCount;
+    addedUpdateCount = logs.stream().mapToLong(log -> log.getStore().getAddedUpdateCount()).sum();
     int linkKbps = view.getLinkKbps(view.getLocalPostId());
-    double fullKbps = (hasNarrowLink(linkKbps) ? FULL_LINK_SHARE : MAX_LINK_SHARE) * linkKbps;
-    boolean isFallingBehind =
-        sampleLagGrowth(fullKbps, elapsedMillis, nowMillis)
-            || sumRates(rate -> rate.lastingKbps) > fullKbps;
+    boolean isNarrow = hasNarrowLink(linkKbps);
+    double fullKbps = (isNarrow ? NARROW_LINK_SHARE : MAX_LINK_SHARE) * linkKbps;
+    boolean isFull = sumRates(rate -> rate.sampleKbps) > fullKbps;
+    fullMillis = isFull ? fullMillis + elapsedMillis : 0;
+    // After a burst, kbps stays high for seconds while only a shard's source is still behind.
+    lagGrowthMillis = sampleLagGrowth(nowMillis) && sumRates(rate -> rate.kbps) > fullKbps ? lagGrowthMillis + elapsedMillis : 0;
+    boolean isLasting = sumLastingKbps() > fullKbps && fullMillis > elapsedMillis;
     if (isOverloaded) {
       // The rate of a shard that is behind is not known, and the change itself lowers it at first.
       long overloadMillis = nowMillis - overloadStartMillis;
@@ -113,13 +109,11 @@ final class LogRates {
           overloadMillis < RETRY_INTERVAL_MILLIS
               && (overloadMillis < EntryStore.RETENTION_MILLIS
                   || isBehind(nowMillis)
-                  || updatesPerMillisecond * overloadBitsPerUpdate > FULL_LINK_SHARE * linkKbps);
-    } else if (isFallingBehind && !lacksProcessor && !view.isRadio(view.getLocalPostId())) {
-      isOverloaded = true;
-      overloadBitsPerUpdate =
-          Math.max(sumRates(rate -> rate.writtenKbps), linkKbps)
-              / Math.max(MIN_UPDATES_PER_MILLISECOND, updatesPerMillisecond);
+                  || sumRates(rate -> rate.updatesPerMillisecond) * overloadBitsPerUpdate > RESUMPTION_LINK_SHARE * linkKbps);
+    } else if (isFull && !lacksProcessor && !view.isRadio(view.getLocalPostId())) {
+      isOverloaded = (isNarrow && isLasting) || lagGrowthMillis >= MAX_LAG_GROWTH_MILLIS;
       overloadStartMillis = nowMillis;
+      overloadBitsPerUpdate = sumRates(rate -> rate.sampleKbps) * elapsedMillis / Math.max(1, addedUpdateCount - previousCount);
     }
     return true;
   }
@@ -128,11 +122,22 @@ final class LogRates {
     return rates.stream().mapToDouble(value).sum();
   }
 
-  /**
-   * Returns whether a late shard keeps falling behind while entries fill the link. Its as-of time
-   * can stand still, so that {@code writtenKbps} is never measured.
-   */
-  private boolean sampleLagGrowth(double fullKbps, long elapsedMillis, long nowMillis) {
+  /** Returns the rate of the shards whose tracks have been updated repeatedly on the full link. */
+  private double sumLastingKbps() {
+    double lastingKbps = 0;
+    for (ReplicatedLog log : logs) {
+      ShardRate rate = rates.get(log.getShard());
+      ShardReplica replica = log.getShardReplica();
+      rate.fullWatermark = fullMillis == 0 ? replica.getWatermark() : rate.fullWatermark;
+      if (replica.getWatermark() - rate.fullWatermark > (long) LASTING_UPDATES_PER_TRACK * replica.getEntries().size()) {
+        lastingKbps += rate.sampleKbps;
+      }
+    }
+    return lastingKbps;
+  }
+
+  /** Returns whether a late shard keeps falling behind. */
+  private boolean sampleLagGrowth(long nowMillis) {
     boolean hasGrowingBacklog = false;
     int lateCount = 0;
     for (ReplicatedLog log : logs) {
@@ -144,13 +149,8 @@ final class LogRates {
       lateCount += isLate ? 1 : 0;
       rate.meanLagMillis += (lagMillis - rate.meanLagMillis) / 4;
     }
-    // The entries that a second standby gets from owners can displace even the commits.
-    // After a burst, kbps stays high for seconds while only a shard's source is still behind.
-    boolean isGrowing =
-        (hasGrowingBacklog || 2 * lateCount > logs.size())
-            && sumRates(rate -> rate.kbps) > fullKbps;
-    lagGrowthMillis = isGrowing ? lagGrowthMillis + elapsedMillis : 0;
-    return lagGrowthMillis >= MAX_LAG_GROWTH_MILLIS && sumRates(rate -> rate.recentKbps) > fullKbps;
+    // The entries that a standby gets from owners can displace even the commits.
+    return hasGrowingBacklog || 2 * lateCount > logs.size();
   }
 
   /**
@@ -158,18 +158,13 @@ final class LogRates {
    * together, which no post has the processor time to encode, so the owners refuse reports instead.
    */
   private boolean hasNarrowLink(int linkKbps) {
-    return view.getRoster().posts().stream()
-        .anyMatch(post -> FULL_LINK_SHARE * view.getLinkKbps(post.id()) > linkKbps);
+    return view.getRoster().posts().stream().anyMatch(post -> NARROW_LINK_SHARE * view.getLinkKbps(post.id()) > linkKbps);
   }
 
-  private void sampleEntries(ShardRate rate, EntryStore store, long elapsedMillis) {
-    long byteCount = store.getAddedByteCount() - rate.byteCount;
-
-    rate.byteCount += byteCount;
-
-    double sampleKbps = (double) byteCount * Byte.SIZE / elapsedMillis;
-    rate.recentKbps = (rate.recentKbps + sampleKbps) / 2;
-    double changeKbps = sampleKbps - rate.kbps;
+  private static void sampleEntries(ShardRate rate, EntryStore store, long elapsedMillis) {
+    rate.sampleKbps = (double) (store.getAddedByteCount() - rate.byteCount) * Byte.SIZE / elapsedMillis;
+    rate.byteCount = store.getAddedByteCount();
+    double changeKbps = rate.sampleKbps - rate.kbps;
     // A busy shard that pauses for a vote needs its forwarders again at once.
     rate.kbps += changeKbps / (changeKbps > 0 ? 2 : 8);
   }
@@ -178,31 +173,16 @@ final class LogRates {
   private static void sampleWatermark(ShardRate rate, ShardReplica replica) {
     ShardPosition position = replica.getPosition();
     long elapsedMillis = position.asOfMillis() - rate.windowStart.asOfMillis();
-    boolean isLasting =
-        position.watermark() - rate.windowStart.watermark()
-            > (long) LASTING_UPDATES_PER_TRACK * replica.getEntries().size();
-    // Without entries a window is long, because a relay announces watermarks only rarely.
-    if (elapsedMillis
-        >= (isLasting && rate.recentKbps > 1
-            ? SAMPLE_INTERVAL_MILLIS
-            : EntryStore.RETENTION_MILLIS / 2)) {
-      double previousKbps = rate.writtenKbps;
-      if (Generations.getGeneration(position.watermark())
-          == Generations.getGeneration(rate.windowStart.watermark())) {
-        rate.updatesPerMillisecond =
-            (double) (position.watermark() - rate.windowStart.watermark()) / elapsedMillis;
-        rate.writtenKbps =
-            (double) (rate.byteCount - rate.windowStartByteCount) * Byte.SIZE / elapsedMillis;
+    // A window is long, because a stream announces watermarks only rarely.
+    if (elapsedMillis >= EntryStore.RETENTION_MILLIS / 2) {
+      if (Generations.getGeneration(position.watermark()) == Generations.getGeneration(rate.windowStart.watermark())) {
+        rate.updatesPerMillisecond = (double) (position.watermark() - rate.windowStart.watermark()) / elapsedMillis;
       }
-      rate.lastingKbps = isLasting ? Math.min(previousKbps, rate.writtenKbps) : 0;
       rate.windowStart = position;
-      rate.windowStartByteCount = rate.byteCount;
     }
   }
 
   private boolean isBehind(long nowMillis) {
-    return logs.stream()
-        .anyMatch(
-            log -> nowMillis - log.getShardReplica().getAsOfMillis() > TimeBase.LAG_BOUND_MILLIS);
+    return logs.stream().anyMatch(log -> nowMillis - log.getShardReplica().getAsOfMillis() > TimeBase.LAG_BOUND_MILLIS);
   }
 }
