@@ -30,6 +30,11 @@ successive windows, the post changes at once. With one window, the backlog of a 
 standby's peak lag fell from 13.4 s (seed 1; up to 16.8 s in others) to 6.0 to 6.4 s. With one standby it is 4.7 to 7.1 s. At 1,000 kbit/s it is
 4.8 to 15.9 s.
 
-**Still open.** The decision takes 2 s, and the subscription waits another round trip in case the link is falling to a radio's rate. The
-appends that were queued for the post then fill its link for up to 3 s, and delay the stream's handshake. Placement counts updates and not their
-size, so the post can also remain a first standby. `LagLimitTest.narrowLinkCompactsInTime` is an expected failure.
+**One rule less.** A post now changes if repeated updates fill a narrow link for a second, counting the duplicates of its own fetches, or if its lag grows for
+3 s on a full link. The rule for a lag of 10 s is gone: on 96 machines it sent two posts that only lacked processor time to streams, from which they never recovered.
+A post announces its change, so owners stop sending at once, and it stays on streams for at least 10 s, because it had returned within 2 s and fallen 18 s behind.
+Over seeds 1 to 3, with one and two standbys, the peak lag is 4.0 to 5.6 s at 1,100 kbit/s, and 2.1 to 7.1 s at 1,000 kbit/s.
+
+**Still open.** The decision takes 2 to 5.5 s: on the full link the commits are late too, so the post applies too few updates to tell the rate from a first load.
+The subscription then waits a round trip in case the link is falling to a radio's rate, and appends that were queued for the post fill its link for up to 3 s.
+`LagLimitTest.narrowLinkCompactsInTime` is an expected failure.

@@ -21,6 +21,9 @@ final class ApplyQueue {
   /** Takes 3 to 15 ms to decode. Less work is not worth waking other threads. */
   private static final int BYTES_PER_ROUND = 12_000;
 
+  /** A turn of a late log is this much longer, so that it has several updates of most tracks. */
+  private static final int COMPACTING_TURN_FACTOR = 8;
+
   private record Turn(ReplicatedLog log, long sinceMillis) {}
 
   /** With equal turns, a busy shard would bear nearly all the delay of a slow post. */
@@ -29,13 +32,15 @@ final class ApplyQueue {
 
   private final BitSet queuedShards = new BitSet();
   private Workers workers = Workers.SEQUENTIAL;
+  private boolean hasBacklog;
 
   void setWorkers(Workers workers) {
     this.workers = workers;
   }
 
-  boolean isEmpty() {
-    return turns.isEmpty();
+  /** Returns whether the last time slice has left entries unapplied. */
+  boolean hasBacklog() {
+    return hasBacklog;
   }
 
   void addLog(ReplicatedLog log) {
@@ -47,20 +52,25 @@ final class ApplyQueue {
 
   /** Serves the logs with the oldest entries first, for one time slice. */
   void applyEntries(Clock clock) {
-    long deadlineMillis = clock.getMonotonicMillis() + TimeBase.TIME_SLICE_MILLIS;
+    long startMillis = clock.getMonotonicMillis();
+    long deadlineMillis = startMillis + TimeBase.TIME_SLICE_MILLIS;
     while (!turns.isEmpty() && clock.getMonotonicMillis() < deadlineMillis) {
-      applyRound();
+      long sinceMillis = turns.element().sinceMillis();
+      applyRound(
+          hasBacklog && sinceMillis != Long.MIN_VALUE && startMillis - sinceMillis > TimeBase.LAG_BOUND_MILLIS);
     }
+    hasBacklog = !turns.isEmpty();
   }
 
-  private void applyRound() {
+  private void applyRound(boolean compacts) {
+    int factor = compacts ? COMPACTING_TURN_FACTOR : 1;
     List<ReplicatedLog> servedLogs = new ArrayList<>();
     List<DecodeTask> tasks = new ArrayList<>();
     int byteCount = 0;
-    while (!turns.isEmpty() && byteCount < BYTES_PER_ROUND) {
+    while (!turns.isEmpty() && byteCount < factor * BYTES_PER_ROUND) {
       ReplicatedLog log = turns.remove().log();
       queuedShards.clear(log.getShard());
-      DecodeTask task = log.createDecodeTask(BYTES_PER_TURN);
+      DecodeTask task = log.createDecodeTask((long) factor * BYTES_PER_TURN, compacts);
       servedLogs.add(log);
       tasks.add(task);
       byteCount += task.getByteCount();
@@ -68,7 +78,7 @@ final class ApplyQueue {
     (byteCount < BYTES_PER_ROUND ? Workers.SEQUENTIAL : workers).runTasks(tasks);
     for (int index = 0; index < tasks.size(); index++) {
       servedLogs.get(index).applyDecodedEntries(tasks.get(index));
-      if (tasks.get(index).getByteCount() >= BYTES_PER_TURN) {
+      if (tasks.get(index).getByteCount() >= factor * BYTES_PER_TURN) {
         addLog(servedLogs.get(index));
       }
     }

@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication.log;
 
+import org.agrona.collections.Int2IntHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
@@ -14,10 +15,13 @@ final class DecodeTask implements Runnable {
 
   private final LogReader reader;
   private final List<LogEntry> entries;
+  private final boolean compacts;
   private final List<DecodedEntry> decodedEntries = new ArrayList<>();
   private @Nullable String failureCounterName;
 
-  DecodeTask(LogReader reader, List<LogEntry> entries) {
+  /** With {@code compacts}, a state that only moves its track replaces the previous one. */
+  DecodeTask(LogReader reader, List<LogEntry> entries, boolean compacts) {
+    this.compacts = compacts;
     this.reader = reader;
     this.entries = entries;
   }
@@ -40,6 +44,43 @@ final class DecodeTask implements Runnable {
     } catch (MalformedDataException exception) {
       failureCounterName = "picture_malformed_messages";
     }
+    if (compacts) {
+      compactEntries();
+    }
+  }
+
+  /** Merges the decoded entries up to each restart of the codec, which renumbers the slots. */
+  private void compactEntries() {
+    List<DecodedEntry> uncompacted = List.copyOf(decodedEntries);
+    decodedEntries.clear();
+    Int2IntHashMap indexBySlot = new Int2IntHashMap(-1);
+    IntArrayList slots = new IntArrayList();
+    List<TrackState> states = new ArrayList<>();
+    for (int entryIndex = 0; entryIndex < uncompacted.size(); entryIndex++) {
+      DecodedEntry decoded = uncompacted.get(entryIndex);
+      for (int index = 0; index < decoded.states().size(); index++) {
+        int slot = decoded.slots().getInt(index);
+        TrackState state = decoded.states().get(index);
+        int previousIndex = indexBySlot.get(slot);
+        if (previousIndex >= 0 && isOnlyMoved(states.get(previousIndex), state)) {
+          states.set(previousIndex, state);
+        } else {
+          indexBySlot.put(slot, states.size());
+          slots.addInt(slot);
+          states.add(state);
+        }
+      }
+      if (decoded.entry().digest() != LogEntry.NO_DIGEST || entryIndex == uncompacted.size() - 1) {
+        decodedEntries.add(new DecodedEntry(decoded.entry(), slots, states));
+        indexBySlot.clear();
+        slots = new IntArrayList();
+        states = new ArrayList<>();
+      }
+    }
+  }
+
+  private static boolean isOnlyMoved(TrackState previous, TrackState state) {
+    return !previous.dropped() && !state.dropped() && previous.id().equals(state.id()) && previous.attributes().equals(state.attributes());
   }
 
   private void decodeEntry(LogEntry entry) {

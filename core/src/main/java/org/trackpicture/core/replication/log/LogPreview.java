@@ -134,7 +134,7 @@ public final class LogPreview {
       }
       unsavedEntries.add(new Unsaved(entry, nowMillis));
       position = entry.end();
-      DecodeTask task = new DecodeTask(reader, List.of(entry));
+      DecodeTask task = new DecodeTask(reader, List.of(entry), false);
       task.run();
       task.getDecodedEntries().forEach(decoded -> addPreviews(decoded, nowMillis));
       reader = task.getFailureCounterName() == null ? reader : null;

@@ -266,7 +266,7 @@ public final class LogReplication {
 
   /** Follows changes of grants, reachability and rates. */
   public void runDueTasks(long nowMillis) {
-    if (rates.trySample(!applyQueue.isEmpty(), nowMillis)) {
+    if (rates.trySample(applyQueue.hasBacklog(), nowMillis)) {
       forwarderSelector.updateLoads();
       server.retainEntries(peerId -> links.isHeard(peerId) && rates.followsLogs(peerId), nowMillis);
       logs.forEach(log -> log.discardOldEntries(nowMillis));

@@ -197,7 +197,7 @@ final class ReplicatedLog {
 
   /** Applies all saved entries that continue the log. */
   void applySavedEntries() {
-    DecodeTask task = createDecodeTask(Long.MAX_VALUE);
+    DecodeTask task = createDecodeTask(Long.MAX_VALUE, false);
     task.run();
     applyDecodedEntries(task);
   }
@@ -206,7 +206,7 @@ final class ReplicatedLog {
    * Returns a task for about {@code maxByteCount} of the saved entries that continue the log. The
    * caller must run it and call {@link #applyDecodedEntries} before any other use of this log.
    */
-  DecodeTask createDecodeTask(long maxByteCount) {
+  DecodeTask createDecodeTask(long maxByteCount, boolean compacts) {
     List<LogEntry> entries = new ArrayList<>();
     LogPosition end = position;
     long byteCount = 0;
@@ -219,7 +219,7 @@ final class ReplicatedLog {
       end = entry.end();
       byteCount += entry.getByteCount();
     }
-    return new DecodeTask(reader, entries);
+    return new DecodeTask(reader, entries, compacts);
   }
 
   void applyDecodedEntries(DecodeTask task) {

@@ -47,6 +47,16 @@ class ApplyQueueTest {
         .isEqualTo(expectsSnapshot);
   }
 
+  @Test
+  void lateBacklogIsAppliedWithFewerIntermediatePositions() {
+    receiveBacklog(4, 2_500);
+
+    cluster.stopLoadAndConverge(1_000);
+
+    assertThat(follower.getCount("picture_states_received")).isBetween(10_000L, 25_000L);
+    assertThat(cluster.getPost(4).getCount("picture_states_received")).isEqualTo(40_000);
+  }
+
   /** Leaves 10,000 tracks unapplied at the follower, which then applies 100 per millisecond. */
   private void receiveBacklog(int updatesPerTrack, long durationMillis) {
     cluster.shards.forEach(shard -> cluster.assignPair(shard.shard, 0, 1));
