@@ -372,12 +372,19 @@ public final class PlacementPolicy {
     boolean isHolder = postId == groupIds[roleIndex] || (roleIndex == 2 && isMember);
     double roleKbps = load.getRoleKbps(demand, postId, roleIndex);
     double linkUse = load.getLinkUse(postId, roleKbps);
-    double share = load.getShare(postId, demand.getWeight());
+    // Replacing the survivor of a loss too would take a second copy and a change of source.
+    boolean isSurvivor =
+        isHolder
+            && groupIds.length > 2
+            && postId == demand.standbyId()
+            && demand.secondStandbyId() == NO_POST;
+    double share = isSurvivor ? 0 : load.getShare(postId, demand.getWeight());
     boolean displacesRole =
         share > ADMISSION_FRACTION * maxShare
             || linkUse > ADMISSION_FRACTION * MAX_LINK_USE
             || (!owner.radio() && postId == groupIds[groupIds.length - 1]);
-    boolean precedesOthers = !post.radio() && (isHolder || getStandbyPriority(groupIds[0]) > 0);
+    boolean precedesOthers =
+        !post.radio() && !isSurvivor && (isHolder || getStandbyPriority(groupIds[0]) > 0);
     return new Choice(
         postId,
         (precedesOthers

@@ -57,7 +57,9 @@ final class ApplyQueue {
     while (!turns.isEmpty() && clock.getMonotonicMillis() < deadlineMillis) {
       long sinceMillis = turns.element().sinceMillis();
       applyRound(
-          hasBacklog && sinceMillis != Long.MIN_VALUE && startMillis - sinceMillis > TimeBase.LAG_BOUND_MILLIS);
+          hasBacklog
+              && sinceMillis != Long.MIN_VALUE
+              && startMillis - sinceMillis > TimeBase.LAG_BOUND_MILLIS);
     }
     hasBacklog = !turns.isEmpty();
   }

@@ -1,8 +1,8 @@
 package org.trackpicture.core.replication.log;
 
-import org.agrona.collections.Int2IntHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.TrackState;
@@ -80,7 +80,10 @@ final class DecodeTask implements Runnable {
   }
 
   private static boolean isOnlyMoved(TrackState previous, TrackState state) {
-    return !previous.dropped() && !state.dropped() && previous.id().equals(state.id()) && previous.attributes().equals(state.attributes());
+    return !previous.dropped()
+        && !state.dropped()
+        && previous.id().equals(state.id())
+        && previous.attributes().equals(state.attributes());
   }
 
   private void decodeEntry(LogEntry entry) {

@@ -17,7 +17,9 @@ final class LogRates {
   /** Entries at this share fill a narrow link, with their headers and other traffic. */
   private static final double NARROW_LINK_SHARE = 0.6;
 
-  /** Any other link is left to the owners' refusals up to this share; see {@link #hasNarrowLink}. */
+  /**
+   * Any other link is left to the owners' refusals up to this share; see {@link #hasNarrowLink}.
+   */
   private static final double MAX_LINK_SHARE = 0.8;
 
   /** A post follows the logs again once they fit this share of its link. */
@@ -75,7 +77,8 @@ final class LogRates {
 
   /** Returns whether {@code postId} follows the logs, and not a compacted stream. */
   boolean followsLogs(int postId) {
-    return !view.isRadio(postId) && !(postId == view.getLocalPostId() ? isOverloaded : view.takesStreams(postId));
+    return !view.isRadio(postId)
+        && !(postId == view.getLocalPostId() ? isOverloaded : view.takesStreams(postId));
   }
 
   /**
@@ -100,7 +103,10 @@ final class LogRates {
     boolean isFull = sumRates(rate -> rate.sampleKbps) > fullKbps;
     fullMillis = isFull ? fullMillis + elapsedMillis : 0;
     // After a burst, kbps stays high for seconds while only a shard's source is still behind.
-    lagGrowthMillis = sampleLagGrowth(nowMillis) && sumRates(rate -> rate.kbps) > fullKbps ? lagGrowthMillis + elapsedMillis : 0;
+    lagGrowthMillis =
+        sampleLagGrowth(nowMillis) && sumRates(rate -> rate.kbps) > fullKbps
+            ? lagGrowthMillis + elapsedMillis
+            : 0;
     boolean isLasting = sumLastingKbps() > fullKbps && fullMillis > elapsedMillis;
     if (isOverloaded) {
       // The rate of a shard that is behind is not known, and the change itself lowers it at first.
@@ -109,11 +115,15 @@ final class LogRates {
           overloadMillis < RETRY_INTERVAL_MILLIS
               && (overloadMillis < EntryStore.RETENTION_MILLIS
                   || isBehind(nowMillis)
-                  || sumRates(rate -> rate.updatesPerMillisecond) * overloadBitsPerUpdate > RESUMPTION_LINK_SHARE * linkKbps);
+                  || sumRates(rate -> rate.updatesPerMillisecond) * overloadBitsPerUpdate
+                      > RESUMPTION_LINK_SHARE * linkKbps);
     } else if (isFull && !lacksProcessor && !view.isRadio(view.getLocalPostId())) {
       isOverloaded = (isNarrow && isLasting) || lagGrowthMillis >= MAX_LAG_GROWTH_MILLIS;
       overloadStartMillis = nowMillis;
-      overloadBitsPerUpdate = sumRates(rate -> rate.sampleKbps) * elapsedMillis / Math.max(1, addedUpdateCount - previousCount);
+      overloadBitsPerUpdate =
+          sumRates(rate -> rate.sampleKbps)
+              * elapsedMillis
+              / Math.max(1, addedUpdateCount - previousCount);
     }
     return true;
   }
@@ -129,7 +139,8 @@ final class LogRates {
       ShardRate rate = rates.get(log.getShard());
       ShardReplica replica = log.getShardReplica();
       rate.fullWatermark = fullMillis == 0 ? replica.getWatermark() : rate.fullWatermark;
-      if (replica.getWatermark() - rate.fullWatermark > (long) LASTING_UPDATES_PER_TRACK * replica.getEntries().size()) {
+      if (replica.getWatermark() - rate.fullWatermark
+          > (long) LASTING_UPDATES_PER_TRACK * replica.getEntries().size()) {
         lastingKbps += rate.sampleKbps;
       }
     }
@@ -158,11 +169,13 @@ final class LogRates {
    * together, which no post has the processor time to encode, so the owners refuse reports instead.
    */
   private boolean hasNarrowLink(int linkKbps) {
-    return view.getRoster().posts().stream().anyMatch(post -> NARROW_LINK_SHARE * view.getLinkKbps(post.id()) > linkKbps);
+    return view.getRoster().posts().stream()
+        .anyMatch(post -> NARROW_LINK_SHARE * view.getLinkKbps(post.id()) > linkKbps);
   }
 
   private static void sampleEntries(ShardRate rate, EntryStore store, long elapsedMillis) {
-    rate.sampleKbps = (double) (store.getAddedByteCount() - rate.byteCount) * Byte.SIZE / elapsedMillis;
+    rate.sampleKbps =
+        (double) (store.getAddedByteCount() - rate.byteCount) * Byte.SIZE / elapsedMillis;
     rate.byteCount = store.getAddedByteCount();
     double changeKbps = rate.sampleKbps - rate.kbps;
     // A busy shard that pauses for a vote needs its forwarders again at once.
@@ -175,14 +188,18 @@ final class LogRates {
     long elapsedMillis = position.asOfMillis() - rate.windowStart.asOfMillis();
     // A window is long, because a stream announces watermarks only rarely.
     if (elapsedMillis >= EntryStore.RETENTION_MILLIS / 2) {
-      if (Generations.getGeneration(position.watermark()) == Generations.getGeneration(rate.windowStart.watermark())) {
-        rate.updatesPerMillisecond = (double) (position.watermark() - rate.windowStart.watermark()) / elapsedMillis;
+      if (Generations.getGeneration(position.watermark())
+          == Generations.getGeneration(rate.windowStart.watermark())) {
+        rate.updatesPerMillisecond =
+            (double) (position.watermark() - rate.windowStart.watermark()) / elapsedMillis;
       }
       rate.windowStart = position;
     }
   }
 
   private boolean isBehind(long nowMillis) {
-    return logs.stream().anyMatch(log -> nowMillis - log.getShardReplica().getAsOfMillis() > TimeBase.LAG_BOUND_MILLIS);
+    return logs.stream()
+        .anyMatch(
+            log -> nowMillis - log.getShardReplica().getAsOfMillis() > TimeBase.LAG_BOUND_MILLIS);
   }
 }
