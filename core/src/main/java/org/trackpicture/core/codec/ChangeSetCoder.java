@@ -161,10 +161,10 @@ final class ChangeSetCoder {
 
   /** Codes whether {@code slot} has changed since it was last examined. */
   private boolean codeFlag(int slot, boolean hasChanged) {
-    int now = stream.frameMillis;
     int dueTime = track.getSchedule(slot, DUE_TIME);
     int spreadAndClass = track.getSchedule(slot, SPREAD_AND_CLASS);
     float period = track.getPeriod(slot);
+    int now = stream.frameMillis - stream.holdMillis;
     int startTime = updateExaminedTime(slot) - dueTime;
     // The window is measured from the nearest report that the track has not yet missed.
     int missCount = period == 0 ? 0 : Math.max(0, (int) (startTime / period + 0.6f));
@@ -189,7 +189,7 @@ final class ChangeSetCoder {
         != 0) {
       return true;
     }
-    track.setSchedule(slot, EXAMINED_TIME, now);
+    track.setSchedule(slot, EXAMINED_TIME, dueTime + Math.max(startTime, now - dueTime));
     if (startTime
         > MAX_OVERDUE_MILLIS
             + (period == 0 ? MAX_PERIOD_MILLIS : MAX_MISSED_PERIOD_COUNT * period)) {
@@ -206,7 +206,7 @@ final class ChangeSetCoder {
   private int updateExaminedTime(int slot) {
     int examinedTime = track.getSchedule(slot, EXAMINED_TIME);
     int sleepMask = (examinedTime - track.wakeTimes[slot] - GROUP_COUNT) >> 31;
-    examinedTime += Math.max(0, sweepTime - examinedTime) & sleepMask;
+    examinedTime += Math.max(0, sweepTime - stream.holdMillis - examinedTime) & sleepMask;
     sweepTime += (examinedTime - sweepTime) & ~sleepMask;
     track.setSchedule(slot, EXAMINED_TIME, examinedTime);
     return examinedTime;

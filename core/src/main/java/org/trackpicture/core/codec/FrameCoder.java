@@ -17,6 +17,12 @@ final class FrameCoder {
   private static final int NEW_TRACK_UPDATE_COUNT = 2;
   private static final int CONTEXT_COUNT = 3;
 
+  // The fields of the full model's last header. Each group has a hold of its own.
+  private static final int GROUP = 0;
+  private static final int INTERVAL = 1;
+  private static final int FIRST_HOLD = 2;
+  private static final int HOLD_UNIT_MILLIS = 20;
+
   final StreamState stream;
 
   private final TrackDictionary dictionary;
@@ -25,7 +31,6 @@ final class FrameCoder {
   private final ResidualModel headerModel;
   private final ValueModel fullHeaderModel;
 
-  /** The group of the last frame, and the expected time until the next. */
   private final int[] lastHeader;
 
   FrameCoder(StreamState stream) {
@@ -39,7 +44,7 @@ final class FrameCoder {
             : new FastUpdateCoder(stream);
     stateCoder = new StateCoder(stream, updateCoder, absoluteCoder);
     fullHeaderModel = stream.createModel();
-    lastHeader = stream.createLearnedArray(2, 0);
+    lastHeader = stream.createLearnedArray(FIRST_HOLD + ChangeSetCoder.GROUP_COUNT, 0);
   }
 
   /** Codes a frame. {@code handler} gets each state with its slot. */
@@ -85,27 +90,27 @@ final class FrameCoder {
       stream.frameTime += headerModel.codeSigned(FRAME_TIME, plan.time - stream.frameTime);
       return;
     }
-    int lastGroup = lastHeader[0];
+    int groupBitCount = Integer.numberOfTrailingZeros(ChangeSetCoder.GROUP_COUNT);
     stream.group =
-        fullHeaderModel
-            .selectContext(-1 - lastGroup)
-            .codeSymbol(plan.group, Integer.numberOfTrailingZeros(ChangeSetCoder.GROUP_COUNT));
-    // The clocks of two groups can differ.
-    long interval = plan.time - stream.frameTime;
-    interval =
-        lastHeader[1]
-            + fullHeaderModel
-                .selectContext(Quantizers.toBit(stream.group == lastGroup))
-                .codeSigned(interval - lastHeader[1]);
-    stream.frameTime += interval;
-    lastHeader[0] = stream.group;
-    lastHeader[1] =
-        stream.group == lastGroup ? Math.max(0, Quantizers.limitMagnitude(interval, 1000)) : 0;
+        fullHeaderModel.selectContext(-1 - lastHeader[GROUP]).codeSymbol(plan.group, groupBitCount);
+    lastHeader[GROUP] = stream.group;
+    stream.frameTime += codeHeaderField(INTERVAL, plan.time - stream.frameTime);
+    codeHeaderField(FIRST_HOLD + stream.group, plan.holdMillis / HOLD_UNIT_MILLIS);
+    stream.holdMillis = lastHeader[FIRST_HOLD + stream.group] * HOLD_UNIT_MILLIS;
     int unitMillis = stream.precision.millisPerTimeUnit;
     int fraction = (plan.extraMillis << TIME_FRACTION_BITS) / unitMillis;
-    fraction = fullHeaderModel.selectContext(3).codeSymbol(fraction, TIME_FRACTION_BITS);
+    fraction = fullHeaderModel.selectContext(GROUP).codeSymbol(fraction, TIME_FRACTION_BITS);
     stream.frameMillis =
         (int) stream.frameTime * unitMillis + (fraction * unitMillis >> TIME_FRACTION_BITS);
+  }
+
+  /** Codes {@code value} relative to the last one, which is limited to a usual range. */
+  private long codeHeaderField(int field, long value) {
+    long result =
+        lastHeader[field]
+            + fullHeaderModel.selectContext(field).codeSigned(value - lastHeader[field]);
+    lastHeader[field] = Math.max(0, Quantizers.limitMagnitude(result, 1000));
+    return result;
   }
 
   /** Codes the states of the track at {@code rank}, and returns their number. */

@@ -31,6 +31,7 @@ final class FramePlan {
   long time;
   int extraMillis;
   int group;
+  long holdMillis;
 
   private final TrackState[] states;
 

@@ -5,13 +5,13 @@ import org.trackpicture.core.track.TrackState;
 
 /**
  * Estimates the milliseconds from an observation until the sender has it, relative to the frame
- * times. They depend on the sensor and on the path through the cluster, so tracks with the same
- * owner, domain and kind of id share an estimate.
+ * times. They depend on the sensor and on the path through the cluster, so the tracks of a shard
+ * share an estimate. Without a shard map, those with the same owner, domain and kind of id do.
  */
 final class LagModel {
   static final int CLASS_BITS = 9;
 
-  private static final int CLASS_COUNT = 1 << CLASS_BITS;
+  static final int CLASS_COUNT = 1 << CLASS_BITS;
   private static final int FRACTION_BITS = 6;
   private static final int MAX_SAMPLE_COUNT = 512;
   private static final int MAX_LAG = 1 << 29;

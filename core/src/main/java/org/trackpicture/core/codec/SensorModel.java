@@ -32,7 +32,8 @@ final class SensorModel {
   // The limits of what one observation outside its window teaches.
   private static final float MAX_EXCESS = 450;
   private static final float EXCESS_BIAS = 170;
-  private static final float OFFSET_GAIN = 0.6f;
+  private static final float OFFSET_GAIN = 0.35f;
+  private static final float OFFSET_RETENTION = 0.97f;
   private static final float MAX_CLASS_OFFSET = 100;
 
   private static final int FRACTION_BITS = 6;
@@ -97,7 +98,7 @@ final class SensorModel {
     float excess =
         limitReal(error - limitReal(error, halfWidth) + EXCESS_BIAS, MAX_EXCESS - EXCESS_BIAS)
             - EXCESS_BIAS;
-    track.setReal(LAG_OFFSET, offset + excess * OFFSET_GAIN);
+    track.setReal(LAG_OFFSET, offset * OFFSET_RETENTION + excess * OFFSET_GAIN);
     int sampleCount = rows[row + SAMPLE_COUNT];
     rows[row + SAMPLE_COUNT] = Math.min(MAX_SAMPLE_COUNT, sampleCount + 1);
     int scaledExcess = (int) (excess * (1 << FRACTION_BITS));

@@ -41,6 +41,9 @@ final class StreamState {
   /** The subset of tracks that the frame serves, or 0 if it serves all. */
   int group;
 
+  /** The frame has a track only if its oldest unsent change is at least this old. */
+  int holdMillis;
+
   /** All value models share it, because most have only a few contexts. */
   private final ContextTable valueTable = createTable();
 

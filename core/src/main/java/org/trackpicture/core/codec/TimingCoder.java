@@ -12,6 +12,8 @@ import static org.trackpicture.core.codec.TrackVariables.EXAMINED_TIME;
 import static org.trackpicture.core.codec.TrackVariables.PERIOD;
 import static org.trackpicture.core.codec.TrackVariables.SPREAD_AND_CLASS;
 
+import org.trackpicture.core.track.Domain;
+
 /**
  * Codes how often a track has changed, and at which times. Both follow from one model: the track
  * reports at multiples of its period, and a frame holds the reports of its <i>window</i>, which
@@ -28,7 +30,7 @@ final class TimingCoder {
   private static final int MIN_UNCOMPACTED_COUNT = 100;
 
   /** A wider window says little about the lag. */
-  private static final int MAX_HALF_WIDTH_MILLIS = 1500;
+  private static final int MAX_HALF_WIDTH_MILLIS = 900;
 
   /** With a larger error, a period does not tell in which tenth of a second an observation is. */
   private static final int MAX_PHASE_ERROR_MILLIS = 133;
@@ -42,7 +44,9 @@ final class TimingCoder {
 
   private static final int WIDTH_CLASS_COUNT = 6;
   private static final int MAX_SLOPE_CLASS = 2;
-  private static final int FIRST_PERIODIC_STEP_SHAPE = 8;
+  private static final int LENGTH_CLASS_COUNT = 8;
+  private static final int FIRST_PERIODIC_STEP_SHAPE =
+      1 + Domain.values().length * LENGTH_CLASS_COUNT;
   private static final double[] INITIAL_WEIGHTS = {
     1, 1, 0.02, 0, 0, 0, 0.3, 0.2, 0.15, 0.05, 0.1, 0.05
   };
@@ -101,7 +105,8 @@ final class TimingCoder {
     if (remainingCount > 1 || uncompactedCount[0] == MIN_UNCOMPACTED_COUNT) {
       skippedCount = stepCoder.codeChange(step - 1, 1, 0, 0, 0);
     } else if (period == 0) {
-      int shape = Math.min(FIRST_PERIODIC_STEP_SHAPE - 1, 1 + toRealClass(windowEnd / 1000) / 2);
+      int lengthClass = Math.min(LENGTH_CLASS_COUNT - 1, toRealClass(windowEnd / 2000));
+      int shape = 1 + stream.dictionary.getDomain(slot) * LENGTH_CLASS_COUNT + lengthClass;
       skippedCount = stepCoder.codeChange(step - 1, 1, 0, 0.25f, shape);
     } else {
       skippedCount = codeSkippedCount(step - 1);
@@ -121,7 +126,7 @@ final class TimingCoder {
             + 4 * missClass
             + 2 * toGreaterBit(track.getReal(PERIOD_ERROR), 0.08f * period)
             + Math.min(1, periodModel.getSkippedCount());
-    float expected = windowEnd / period - (int) (windowStart / period - 0.1f) - 1.5f;
+    float expected = windowEnd / period - (int) (windowStart / period - 0.3f) - 1.5f;
     if (expected < 0) {
       // The scale is only a context.
       return stepCoder.codeChange(
@@ -132,14 +137,23 @@ final class TimingCoder {
           shape);
     }
     expected *= missClass == 0 ? 1 : reception;
-    return stepCoder.codeChange(count, 1, expected, 0.25f * (1 + (int) (expected / 4)), shape);
+    return stepCoder.codeChange(count, 1, expected, 0.25f * (1 + (int) (expected / 2)), shape);
   }
 
   /** Codes the time units since the last observation. It follows {@link #codeVersionStep}. */
   long codeInterval(int slot, long interval) {
+    // The first report of a track that was held back is older than its hold, and the others are
+    // not.
+    int reportCount = stepCount;
+    if (stream.holdMillis > 0) {
+      float holdStart = Math.max(windowStart, windowEnd - stream.holdMillis);
+      windowStart = stepCount == 1 ? windowStart : holdStart;
+      windowEnd = stepCount == 1 ? holdStart : windowEnd;
+      reportCount = Math.max(1, stepCount - 1);
+    }
     // The reports divide the window into equal parts, and the present one is between two of them.
-    float halfWidth = (windowEnd - windowStart) / (stepCount + remainingCount);
-    float centre = windowStart + halfWidth * stepCount;
+    float halfWidth = (windowEnd - windowStart) / (reportCount + remainingCount);
+    float centre = windowStart + halfWidth * reportCount;
     float error = track.getReal(PERIOD_ERROR);
     float periodic = centre;
     int kind = UNKNOWN_PERIOD;
@@ -226,11 +240,7 @@ final class TimingCoder {
   }
 
   private void learnInterval(int slot, int millis, float centre, float halfWidth) {
-    // A track that the sender holds back has one report that is older than its window.
-    if (stream.dense
-        && remainingCount == 1
-        && halfWidth < MAX_HALF_WIDTH_MILLIS
-        && (stepCount > 1 || periodModel.getSkippedCount() == 0)) {
+    if (stream.dense && remainingCount == 1 && halfWidth < MAX_HALF_WIDTH_MILLIS) {
       int phase =
           expectedPhase == SensorModel.NO_PHASE
               ? expectedPhase
@@ -290,8 +300,8 @@ final class TimingCoder {
   private void selectWindow(int slot) {
     int originTime = selectTrack(slot);
     int end = Math.max(0, Math.min(MAX_INTERVAL_MILLIS, stream.frameMillis - originTime));
-    // A seeded track was never examined, and one that skips many versions may be held back.
-    boolean hasStart = track.wakeTimes[slot] != 0 && periodModel.getSkippedCount() < 2;
+    // A seeded track was never examined.
+    boolean hasStart = track.wakeTimes[slot] != 0;
     windowEnd = end;
     windowStart =
         hasStart

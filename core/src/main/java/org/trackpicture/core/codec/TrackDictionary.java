@@ -301,10 +301,9 @@ final class TrackDictionary {
     TrackState state = deduplicator.apply(coded);
     int shard = isOccupied(slot) ? getShard(slot) : computeShard(state.id());
     ids[slot] = state.id();
+    int lagClass = shardMap == null ? LagModel.getLagClass(state) : shard % LagModel.CLASS_COUNT;
     int classes =
-        shard << SHARD_SHIFT
-            | LagModel.getLagClass(state) << DOMAIN_BITS
-            | state.attributes().domain().ordinal();
+        shard << SHARD_SHIFT | lagClass << DOMAIN_BITS | state.attributes().domain().ordinal();
     records[slot * RECORD_SIZE + CLASSES_ALTITUDE] = packInts(classes, 0);
     records[slot * RECORD_SIZE + OWNERSHIP] = OwnershipCoder.getPair(state);
     records[slot * RECORD_SIZE + ROUNDING_STEPS] = UNKNOWN_STEPS;

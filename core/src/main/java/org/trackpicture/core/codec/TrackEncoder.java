@@ -83,13 +83,16 @@ public final class TrackEncoder {
   /**
    * Encodes {@code states} with the sender's clock, instead of an estimate from the observations.
    * It saves bits if a frame holds the changes of its slots up to that time, as in a sweep.
+   *
+   * @param holdMillis the age that the oldest unsent change of a track must have for the frame to
+   *     hold its newest state. It is only a hint.
    */
-  public byte[] encodeFrame(List<TrackState> states, long clockMillis) {
+  public byte[] encodeFrame(List<TrackState> states, long clockMillis, long holdMillis) {
+    FramePlan plan = new FramePlan(states, stream.dictionary);
+    plan.holdMillis = holdMillis;
     int unitMillis = stream.precision.millisPerTimeUnit;
     return encodePlan(
-        new FramePlan(states, stream.dictionary),
-        Math.floorDiv(clockMillis, unitMillis),
-        Math.floorMod(clockMillis, unitMillis));
+        plan, Math.floorDiv(clockMillis, unitMillis), Math.floorMod(clockMillis, unitMillis));
   }
 
   private byte[] encodePlan(FramePlan plan, long frameTime, int extraMillis) {

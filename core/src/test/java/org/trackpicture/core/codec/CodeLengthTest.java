@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -140,6 +141,36 @@ class CodeLengthTest {
         .isNotEmpty()
         .hasSize(shardEncoder.findSlots(shard -> shard == 1).length)
         .allMatch(id -> shardMap.getShard(id) == 1);
+  }
+
+  /** Each track reports every 2 s, and is sent 3 s after its first unsent report, so with two. */
+  @Test
+  void statedHoldPredictsChangesAndVersions() {
+    encoder.setMinimizesBits(true);
+    long[] sentVersions = new long[TRACK_COUNT];
+    int stateCount = 0;
+    for (long millis = 5_000; millis < 200_000; millis += 500) {
+      List<TrackState> states = new ArrayList<>();
+      for (int index = 0; index < TRACK_COUNT; index++) {
+        long phaseMillis = 5L * index;
+        if (2_000 * (sentVersions[index] + 1) + phaseMillis <= millis - 3_000) {
+          long version = (millis - phaseMillis) / 2_000;
+          Observation observation =
+              FIRST_OBSERVATION.withTime(PRECISION.toTime(2_000 * version + phaseMillis));
+          states.add(
+              new TrackState("post/" + index, version, 1, 0, observation, Attributes.NONE, false));
+          sentVersions[index] = version;
+        }
+      }
+      assertThat(decoder.decodeFrame(encoder.encodeFrame(states, millis, 3_000)))
+          .hasSameElementsAs(states);
+      stateCount += states.size();
+    }
+    double bitCount =
+        lengths.getBitCount(Part.CHANGE_SET)
+            + lengths.getBitCount(Part.VERSION)
+            + lengths.getBitCount(Part.TIME);
+    assertThat(bitCount / stateCount).isLessThan(1);
   }
 
   /** Sends every {@code versionStep}-th version of stationary objects. */

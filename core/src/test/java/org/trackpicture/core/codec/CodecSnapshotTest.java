@@ -46,9 +46,11 @@ class CodecSnapshotTest {
           successor.setGroup(group);
           List<TrackState> states = history.createFrame();
 
-          assertThat(successor.encodeFrame(states))
+          long clockMillis = 1_000L * round + 70 * group;
+          long holdMillis = 500L * (round % 3);
+          assertThat(successor.encodeFrame(states, clockMillis, holdMillis))
               .as("seed %d, round %d", seed, round)
-              .isEqualTo(original.encodeFrame(states));
+              .isEqualTo(original.encodeFrame(states, clockMillis, holdMillis));
         }
       }
     }

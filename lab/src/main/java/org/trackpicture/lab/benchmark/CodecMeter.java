@@ -52,7 +52,7 @@ final class CodecMeter {
 
   /** Sends one frame that holds the changes of its slots up to {@code clockMillis}. */
   void sendClockedFrame(List<TrackState> states, long frameUpdateCount, long clockMillis) {
-    sendFrame(0, states, frameUpdateCount, encoder -> encoder.encodeFrame(states, clockMillis));
+    sendFrame(0, states, frameUpdateCount, encoder -> encoder.encodeFrame(states, clockMillis, 0));
   }
 
   private void sendFrame(

@@ -213,7 +213,8 @@ final class UnsentChanges {
       return null;
     }
     Batch batch =
-        encodeStates(takeVersions(maxCount, textBudget), 0, Frame.NO_PREVIEW, null, clusterMillis);
+        encodeStates(
+            takeVersions(maxCount, textBudget), 0, Frame.NO_PREVIEW, null, clusterMillis, 0);
     queueEstimate.addFrame(batch.encodedStates().length, batch.stateCount());
     queueEmptiedMillis = queue.isEmpty() ? nowMillis : queueEmptiedMillis;
     return batch;
@@ -279,7 +280,8 @@ final class UnsentChanges {
             group.getCodecGroup(),
             previewTime,
             cursor,
-            clusterMillis - selection.holdMillis());
+            clusterMillis,
+            selection.holdMillis());
     backlog.recordFrame(selection, batch.encodedStates().length, states.size());
     if (selection.isSweep()) {
       sweepEstimate.addFrame(batch.encodedStates().length, states.size());
@@ -292,11 +294,16 @@ final class UnsentChanges {
       int codecGroup,
       long previewTime,
       Frame.@Nullable Cursor cursor,
-      long clusterMillis) {
+      long clusterMillis,
+      long holdMillis) {
     encoder.setGroup(codecGroup);
     return states.isEmpty()
         ? Batch.EMPTY
-        : new Batch(encoder.encodeFrame(states, clusterMillis), states.size(), previewTime, cursor);
+        : new Batch(
+            encoder.encodeFrame(states, clusterMillis, holdMillis),
+            states.size(),
+            previewTime,
+            cursor);
   }
 
   /** Frees {@code slot}; see {@link TrackEncoder#freeSlot}. */
