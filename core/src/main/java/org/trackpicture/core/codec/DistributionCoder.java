@@ -69,7 +69,9 @@ final class DistributionCoder {
     int sign = Float.floatToRawIntBits(mean) >> 31 | 1;
     return step == 1
         ? sign * codeCount(sign * change, Math.abs(mean), scale, shape)
-        : sign * step * codeCount(sign * change / step, Math.abs(mean) / step, scale / step, shape);
+        : (long) sign
+            * step
+            * codeCount(sign * change / step, Math.abs(mean) / step, scale / step, shape);
   }
 
   /**

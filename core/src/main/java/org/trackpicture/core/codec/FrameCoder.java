@@ -101,7 +101,7 @@ final class FrameCoder {
     int fraction = (plan.extraMillis << TIME_FRACTION_BITS) / unitMillis;
     fraction = fullHeaderModel.selectContext(GROUP).codeSymbol(fraction, TIME_FRACTION_BITS);
     stream.frameMillis =
-        (int) stream.frameTime * unitMillis + (fraction * unitMillis >> TIME_FRACTION_BITS);
+        (int) stream.frameTime * unitMillis + ((fraction * unitMillis) >> TIME_FRACTION_BITS);
   }
 
   /** Codes {@code value} relative to the last one, which is limited to a usual range. */

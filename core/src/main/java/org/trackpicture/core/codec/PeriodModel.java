@@ -66,7 +66,7 @@ final class PeriodModel {
    */
   float learnInterval(float period, int millis, int stepCount) {
     int sampleCount = getSampleCount();
-    int score = track.getVariable(COUNTS) >> 2 * COUNT_BITS;
+    int score = track.getVariable(COUNTS) >> (2 * COUNT_BITS);
     float interval = (float) millis / stepCount;
     float newPeriod = interval;
     if (period > 0) {

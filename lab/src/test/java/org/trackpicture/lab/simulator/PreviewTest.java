@@ -23,7 +23,7 @@ class PreviewTest {
   private Machine relay;
 
   /** Fast posts get no previews, and show every saved state before a radio can. */
-  private final class ShownAtAFastPostFirst implements Invariant {
+  private static final class ShownAtAFastPostFirst implements Invariant {
     private final Set<TrackState> savedStates = new HashSet<>();
 
     @Override

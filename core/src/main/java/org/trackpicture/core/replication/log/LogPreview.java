@@ -76,7 +76,7 @@ public final class LogPreview {
     int shard = log.getShard();
     while (!unsavedEntries.isEmpty() && isSaved(unsavedEntries.getFirst().entry())) {
       long commitMillis = nowMillis - unsavedEntries.removeFirst().sinceMillis();
-      medianCommitMillis += 2 * Long.signum(commitMillis - medianCommitMillis);
+      medianCommitMillis += 2L * Long.signum(commitMillis - medianCommitMillis);
     }
     Unsaved oldest = unsavedEntries.peekFirst();
     if (oldest != null

@@ -138,7 +138,7 @@ final class ReleaseSender {
     }
     StreamMessage.Release release = createRelease(findUnverifiedShards(nowMillis));
     nextSendMillis =
-        nowMillis + MIN_INTERVAL_MILLIS + MILLIS_PER_LATE_SHARD * release.shards().size();
+        nowMillis + MIN_INTERVAL_MILLIS + (long) MILLIS_PER_LATE_SHARD * release.shards().size();
     boolean isNew = !release.equals(lastRelease);
     if (isNew || nowMillis >= repetitionMillis) {
       lastRelease = release;
