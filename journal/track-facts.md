@@ -23,7 +23,7 @@ These admission rules are outside the join, and the property tests avoid them:
 - A gateway's echo, expiry and the return of an expired id, and the limits on sources, events and tracks.
 - A drop or a stale mark also covers saved reports that another clock dates up to 5 s later. Names have no such tolerance.
 - A drop that would remove a track that was amended later is deferred until a report follows it. It was first discarded, which
-  left older claims in place when the reviving report arrived last. A second deferral then replaced a first that already applied; the owner now makes that one an ordinary drop first. It does the same when an alert keeps the track live, because the old name stayed otherwise. A dropped or unknown track cannot be amended or named.
+  left older claims in place when the reviving report arrived last. A second deferral then replaced a first that already applied; the owner now makes that one an ordinary drop first. It does the same when an alert keeps the track live, because the old name stayed otherwise. Simulator seed 40052 showed that a deferred drop still ended an alert, and so removed the amended track, if an earlier drop covered the same report. Its events are now recognized by its own time. A dropped or unknown track cannot be amended or named.
 - An administrator's drop ends the alerts that the owner shows. An operator's drop lists those that its post showed.
 - A first or unchanged report counts from the start of its time unit.
 - A name that a feed has cached from before a drop is renewed for the returning track.

@@ -47,9 +47,20 @@ final class AlertOrder {
 
   /** Returns whether {@code event} is part of a drop that does not apply yet. */
   private boolean isDeferred(Event event) {
-    return (event.key().type() == Event.Type.DROP || event.key().type() == Event.Type.OPERATOR_DROP)
-        && event.untilMillis() > facts.getDroppedAtMillis(event.key().scope())
-        && facts.drops().stream().anyMatch(Drop::isDeferred);
+    boolean isByOperator = event.key().type() == Event.Type.OPERATOR_DROP;
+    if (!(isByOperator || event.key().type() == Event.Type.DROP)
+        || facts.drops().stream().noneMatch(Drop::isDeferred)) {
+      return false;
+    }
+    // Two drops that also cover a later report end at one time, and differ only in their own times.
+    long timeMillis = Math.min(event.getStatedAtMillis(), event.untilMillis());
+    List<Drop> possibleDrops =
+        facts.drops().stream()
+            .filter(drop -> drop.isByOperator() == isByOperator)
+            .filter(drop -> drop.origin().decidedAtMillis() >= timeMillis)
+            .toList();
+    return event.untilMillis() > facts.getDroppedAtMillis(event.key().scope())
+        || (!possibleDrops.isEmpty() && possibleDrops.stream().noneMatch(facts::isInForce));
   }
 
   /** A removal that names no kind covers those that its sources had raised, or else all. */

@@ -205,6 +205,21 @@ class RequestOrderTest extends SequencedTrack {
     assertSuperseded(createWithdrawal(2, "tak", true));
   }
 
+  /** Both drops also cover the report, so they end at the same time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void secondDropDoesNotEndTheAlertOfATrackThatWasAmendedLater(boolean isByOperator) {
+    assertSaved(createReport(1), createAlert(4.5, SENSOR), createReport(5.2));
+    assertSaved(createAmendment(5.4, "BANDIT"));
+    assertSuperseded(new Request.Drop(ID, 9, createOrigin(2.3)));
+    assertSuperseded(
+        isByOperator ? createDrop(4.7) : receiveAt(4.7, createWithdrawal(4.7, "tak", true)));
+    assertThat(hasAlert(getState())).isTrue();
+
+    assertSaved(createReport(6));
+    assertThat(getAttributes().alerts()).isEmpty();
+  }
+
   @Test
   void lateNameReplacesNeitherALaterNameNorALaterReportsLabel() {
     assertSaved(createReport(1), createName(2, "A"));
