@@ -11,7 +11,7 @@ import org.trackpicture.core.track.TrackState;
 /** Promise 4: a post that lacks a saved update states a lag that is no less than its age. */
 final class LagIsReported implements Invariant {
   /** Covers the error of cluster time, in which as-of times travel. */
-  private static final long TOLERANCE_MILLIS = 250;
+  static final long TOLERANCE_MILLIS = 250;
 
   private static final long CHECK_INTERVAL_MILLIS = 1000;
 

@@ -43,7 +43,8 @@ class SuspendedPostTest {
     satellites.isolateMachines(standby);
     satellites.runForMillis(100);
 
-    assertThat(getLagMillis(standby)).isGreaterThanOrEqualTo(17_000);
+    assertThat(getLagMillis(standby))
+        .isGreaterThanOrEqualTo(17_000 - LagIsReported.TOLERANCE_MILLIS);
   }
 
   private static long getLagMillis(Machine machine) {
