@@ -50,5 +50,39 @@ The traffic moves 0.5 s after the jam, the relay is chosen at about 1 s, and the
 **Not built.** A stream that the relay keeps ready on the idle radio would save the seeding's round trip, but costs every relay a
 dictionary per equipped post at all times.
 
-**Limits.** A bearer that is heard stays in use, however much it loses. One cut path uses a slow backup before an intermediate post.
-Profiles, retirement notices and the roster's first download use only the primary bearers.
+## The relay first
+
+The figures above are from before this section. A trace of the radio's bytes per 200 ms showed that no single step was slow: the link was
+full of other things. The post opened 23 sessions at once. Each peer first sent its backlog, and then its acceptances of every vote that removed the post.
+For a line-of-sight post with 45 roles, control messages took half of the downlink for 5 s. The subscription waited behind requests.
+
+The post now tells only its relay. All other sessions are *suspended* for 3 s, and then replaced in turn, at a tenth of the bearer. Those peers
+take the post for lost, so its roles move exactly as after a kill, and its relay passes on the grants.
+
+| Step, with a line-of-sight relay | Floor | Simulated, full size | Before, at 0.3 of the load |
+| --- | --- | --- | --- |
+| The bearer is silent, and the post chooses its relay | 0.45 s | 0.6 s | 0.6 s |
+| The first states arrive | 0.7 s | 1.0 s | 2.6 s |
+| Its own shards are taken over | 1.2 s | 1.3 s | 1.3 s |
+| Its first report is saved | 1.1 s | 1.5 s | 2.9 and 3.5 s |
+| Its watched tracks are within 2 s | Always | Always | After 3.0 and 4.3 s |
+
+The full-size column is one jam of a geostationary post with seed 1, measured by probes; the last column is the lab's figure for two jams.
+Suspension alone left 4.2 and 4.6 s at full size. Each of these causes came from a trace, and they were measured only together:
+
+- The relay renewed its grants with the post in them, because the session's reset had removed its announcement. The link's status now stands in for it.
+- The post itself proposed such renewals in the 100 ms before it deferred to its partners.
+- A peer sent its backlog between the probe and the new session's first datagram. It now discards the session on the probe.
+- The post subscribed to a shard of which it was the first standby only after the next grant.
+- Repeated reports of the last second held up new ones. They now share the uplink as a client of their own.
+- After a takeover, the delayed updates of all tracks had the priority of watched ones.
+
+**Whole bearers instead of paths.** Suspension needs peers that do not search for the post on their own. So only a post with several bearers
+probes, judges its own bearers, and states the current one. That removed the timeouts and reports of single paths. The costs:
+
+- One cut path now takes an intermediate post, and no longer a backup.
+- A jam of the uplink alone is found by comparing how many peers answer on each bearer. By calculation that takes 2.9 s instead of 1.5 s.
+  The picture keeps arriving meanwhile.
+
+**Limits.** A bearer on which most peers answer stays in use, however much it loses. Profiles, retirement notices and the roster's first download use only
+the primary bearers.

@@ -1,6 +1,6 @@
 # A link that falls to a radio's rate stalls shards and delays the picture
 
-K49 and K62. Found by the project's own fault tests. An independent check of a record reproduced both. Open.
+K49 and K62. Found by the project's own fault tests. An independent check of a record reproduced both. The stall is fixed, and the lag is open; see [the last section](#giving-up-every-role).
 
 **How it shows.** After a fall from 10 Mbit/s to 256 kbit/s, the post's shards stall for 5.7 to 7 s, and its picture is about 10 s
 behind, or up to 20 s with 60,000 tracks.
@@ -32,7 +32,25 @@ against 3, and the worst takes 6.5 s, against 8.4 s. The cost is that an idle li
 **What remains.** The peers send at the old rate for another second, so the first report of the new session meets a full queue. If it is
 lost there, its retransmission adds 1.5 s. Seed 3 shows that, and rose from 5.4 to 6.5 s.
 
-**Test.** `linkFallsToTheRateOfARadio` in `StallLimitTest` and in `LagLimitTest` are expected failures.
+**Test.** `LagLimitTest.linkFallsToTheRateOfARadio` is an expected failure.
 
 **Replica groups.** If the post is a second standby, the owner needs a prepare phase, and the shard stalled for 4.7 to 5.1 s between geostationary
 posts. `StallLimitTest.linkFallStallsNoShardOutsideItsHome` passes again since [a removal saves at once](replica-groups.md#shorter-stalls).
+
+## Giving up every role
+
+With two standbys for each home shard, the post of that test kept three of its four sessions, and all their backlog. An expected failure hid
+how much worse that was than the figures above. The post now replaces every session and loses every role, as after a
+[failover](bearers.md#the-relay-first). The rule for home shards and the class `LinkDegradation` are gone.
+
+| Five geostationary posts, 4,000 reports/s, seeds 1 to 8 | Longest stall | The post's longest lag |
+| --- | --- | --- |
+| Home shards stay | 8.5 s to the end of the 10 s measured | 7.8 to 12.4 s |
+| Every role goes | 4.3 to 4.5 s | 5.5 to 6.4 s |
+| Also, the traffic of discarded sessions no longer counts in the downlink's shares | 4.3 to 4.5 s | 3.7 to 4.7 s |
+
+Before the last change, the relay had a fifth of an idle downlink for 3 s. A pause of 100, 200 or 350 ms before the new sessions made no difference.
+The floor of this design is about 3.6 s: 1.4 s until the fall is measured, and a round trip through two full queues.
+
+**Cost.** The plan returns a home shard after 12 to 25 s, and only if the link can carry its reports. At 10,000 reports/s among four posts it cannot, so the post
+forwards everything. It then accepted 48% of its reports, against over half before, so a degraded post may now forward with 65% of its uplink.

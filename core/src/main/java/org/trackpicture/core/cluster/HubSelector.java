@@ -72,7 +72,7 @@ final class HubSelector {
         .limit(Math.max(0, missingHubCount))
         .forEach(selectedIds::set);
     // If every fast post is lost, the radios need their own hubs by the time that they notice.
-    if (localPost.getRoster().hasRadioQuorum() && !isRelayHeard(relayId)) {
+    if (!isRelayHeard(relayId) && localPost.getRoster().hasRadioQuorumWithBackups()) {
       rankedIds.stream().filter(announcements::isRadio).limit(HUB_COUNT).forEach(selectedIds::set);
     }
     return selectedIds;

@@ -226,7 +226,8 @@ public final class PlacementPlanner {
       }
     }
     boolean hasRadioQuorum = hasLastingRadioQuorum();
-    boolean omitsFastPosts = hasRadioQuorum && !hearsFastPost();
+    boolean omitsFastPosts =
+        !hearsFastPost() && (hasRadioQuorum || roster.hasRadioQuorumWithBackups());
     boolean areMostBehind = areMostBehind();
     List<Candidate> candidates = new ArrayList<>();
     for (RosterPost post : roster.posts()) {

@@ -133,6 +133,15 @@ public record Roster(
         >= getQuorumSize();
   }
 
+  /** Like {@link #hasRadioQuorum}, but also counts the posts that can fall back on a radio. */
+  public boolean hasRadioQuorumWithBackups() {
+    return countVoters(
+            postId ->
+                getPost(postId).getBearers().stream()
+                    .anyMatch(bearer -> Announcements.isRadioRate(bearer.linkKbps())))
+        >= getQuorumSize();
+  }
+
   /** Returns whether this roster has a higher version, or is {@code other} after its bootstrap. */
   public boolean supersedes(Roster other) {
     return version > other.version

@@ -37,7 +37,7 @@ final class VoterSelector {
   boolean isLostFastVoter(int voterId) {
     return !membership.isRadio(voterId)
         && !membership.getPlanner().hearsFastPost()
-        && membership.getRoster().hasRadioQuorum();
+        && membership.getRoster().hasRadioQuorumWithBackups();
   }
 
   private int countPromptFastVoters() {

@@ -115,6 +115,10 @@ final class FailureDetector {
     fastUntilMillis = NEVER;
   }
 
+  boolean wasEverHeard() {
+    return lastHeardMillis != NEVER;
+  }
+
   /** Makes the peer unheard until it answers, as at the start of this process. */
   void forgetContact() {
     lastHeardMillis = NEVER;

@@ -189,7 +189,8 @@ public final class LinkLayer implements Links {
     for (PeerLink link : links) {
       link.peer.paths.announceBearer();
       if (link.isSuspended() || (current.isSlow() && !previous.isSlow())) {
-        link.suspendUntil(expectsRelay && current.isSlow() ? turnMillis : activeMillis);
+        link.suspendUntil(
+            expectsRelay && current.isSlow() ? turnMillis : activeMillis + DRAIN_MILLIS / 2);
         turnMillis += RESUMPTION_SPACING_BITS / current.configuredKbps;
       } else {
         link.followSelectedPath(nowMillis, activeMillis);

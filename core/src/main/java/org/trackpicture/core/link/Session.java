@@ -257,7 +257,8 @@ final class Session {
    */
   private int getProbeIntervalMillis() {
     Links.Interest interest = peer.detector.getSharedInterest();
-    if (interest != null) {
+    // The partners that a failover has left behind would take a third of a radio.
+    if (interest != null && (peer.detector.wasEverHeard() || peer.getAccessLink().index == 0)) {
       return peer.detector.getHeartbeatIntervalMillis(interest);
     }
     int pathKbps = Math.min(peer.getLinkKbps(), peer.getAccessLink().getMeasuredKbps());

@@ -153,7 +153,10 @@ final class Reconfiguration {
         && localFastMillis > clock.getMonotonicMillis() - PartnerMonitor.DEFERRAL_MILLIS
         && partners.stream()
             .anyMatch(
-                partner -> !membership.isRadio(partner.postId()) && membership.isAlive(partner));
+                partner ->
+                    !membership.isRadio(partner.postId())
+                        && (membership.isAlive(partner)
+                            || partnerMonitor.assessPartner(partner) != Verdict.FAILED));
   }
 
   private Map<Incarnation, Verdict> assessPartners() {

@@ -159,6 +159,19 @@ class BearerTest {
   }
 
   @Test
+  void onlyTheRelayGetsASessionInTheFirstSecondsOfAFailover() {
+    addBearers(LinkClass.RADIO, "");
+    long startCount = getCount(jammed, "link_session_resets");
+
+    jammed.setJammed(true);
+    script.runForMillis(3_000);
+    assertThat(getCount(jammed, "link_session_resets") - startCount).isEqualTo(1);
+
+    script.runForMillis(4_000);
+    assertThat(getCount(jammed, "link_session_resets") - startCount).isEqualTo(6);
+  }
+
+  @Test
   void fastBackupKeepsEverySessionAndRole() {
     // The bootstrap has replaced the first sessions.
     List<Long> initialResetCounts = getResetCounts();
