@@ -12,6 +12,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.replication.PictureStatus;
 import org.trackpicture.core.track.Precision;
@@ -85,6 +87,25 @@ final class LoadedCluster {
       int reportsPerSecond,
       int standbyCount,
       long seed) {
+    this(
+        linkClasses,
+        precision,
+        trackCount,
+        reportsPerSecond,
+        standbyCount,
+        UnaryOperator.identity(),
+        seed);
+  }
+
+  /** {@code postEditor} can change each post of the first roster. */
+  LoadedCluster(
+      List<LinkClass> linkClasses,
+      Precision precision,
+      int trackCount,
+      int reportsPerSecond,
+      int standbyCount,
+      UnaryOperator<RosterPost> postEditor,
+      long seed) {
     int postCount = linkClasses.size();
     List<LoadPost> posts =
         IntStream.range(0, postCount)
@@ -108,6 +129,8 @@ final class LoadedCluster {
                 defaults.expiryMillis(),
                 defaults.maxTracksPerShard(),
                 defaults.standbyCount()),
+            new Roster(
+                1, layout.createRoster().posts().stream().map(postEditor).toList(), List.of()),
             seed,
             null);
     lagMeter = new LagMeter(cluster.scheduler, postCount);

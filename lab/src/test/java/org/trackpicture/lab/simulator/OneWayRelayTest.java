@@ -6,6 +6,7 @@ import static org.trackpicture.lab.simulator.LoadedClusters.getRelay;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.track.Precision;
 
 /** A relay sends but receives nothing, and its backup has a long delay. Times are simulated. */
@@ -13,6 +14,20 @@ class OneWayRelayTest {
   private static final LinkClass GEOSTATIONARY = new LinkClass("geostationary", 10_000, 270, 0);
   private static final LinkClass LOW_ORBIT = new LinkClass("low orbit", 8_000, 30, 0);
   private static final LinkClass RADIO = new LinkClass("radio", 256, 60, 0);
+
+  /** Keeps the near post, which is the radio's relay, from being its standby too. */
+  private static RosterPost shareDomainOfNearPost(RosterPost post) {
+    return new RosterPost(
+        post.id(),
+        post.name(),
+        post.address(),
+        post.publicKey(),
+        post.linkKbps(),
+        post.voter(),
+        post.id() == 5 ? "p3" : post.failureDomain(),
+        List.of(),
+        false);
+  }
 
   @Test
   void relayThatIsNotYetTheStandbyOfItsRadioIsReplacedInTime() {
@@ -32,6 +47,8 @@ class OneWayRelayTest {
                   Precision.STANDARD,
                   300,
                   300,
+                  2,
+                  OneWayRelayTest::shareDomainOfNearPost,
                   seed);
           loaded.runForMillis(6_000);
           loaded.startWindow(7_000);
