@@ -83,3 +83,7 @@ The last rule made `field-no-accuracy`, at a load of 1.1, worse: 3.55 against 3.
 - **Leaving late shards out of a release.** A shard that was always late, because a link's delay was measured too low, was then never released: 2.98 s in
   `busyRadioLosesDatagrams`. Lateness now follows each shard's measured time to commit.
 - **Wrong guess:** I expected longer sweeps, which previews allow, to save 0.5 bits. The frequent tracks limit them to 0.6 s, and the releases cost what that saves.
+
+## Full size
+
+The question for the runs: do previews bring `brigade` to 1.7 s with real jitter and processor load, and which backlogs remain under `field`?

@@ -177,10 +177,9 @@ final class Backlog {
                 (slot >= 0 && group.sweep.containsSlot(slot)) || group.queue.containsKey(entry));
   }
 
-  /** Returns whether a creation or drop that is in no burst has waited since before the time. */
-  boolean hasQueuedBefore(long endMillis) {
-    return Arrays.stream(groups)
-        .anyMatch(group -> !group.priority.isBulk() && group.getOldestQueuedMillis() < endMillis);
+  /** Returns the number of waiting creations and drops that are in no burst. */
+  int countQueuedEntries() {
+    return Arrays.stream(groups).mapToInt(group -> group.priority.isBulk() ? 0 : group.queue.size()).sum();
   }
 
   /** Returns the waiting creations and drops. */

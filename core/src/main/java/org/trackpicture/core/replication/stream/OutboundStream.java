@@ -370,7 +370,7 @@ final class OutboundStream {
       resumedCursors.clear();
     }
     if (nowMillis - lastMaintenanceMillis >= MAINTENANCE_INTERVAL_MILLIS) {
-      unsent.updateLoad((nowMillis - lastMaintenanceMillis) * linkBytesPerSecond / 1000, nowMillis);
+      unsent.updateLoad((nowMillis - lastMaintenanceMillis) * linkBytesPerSecond / 1000);
       unsent.setDistantShards(findDistantShards());
       // A link with room has repairs instead, and a long backlog gains nothing.
       takesPreviews =

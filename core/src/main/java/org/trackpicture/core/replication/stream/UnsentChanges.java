@@ -55,6 +55,7 @@ final class UnsentChanges {
   private static final long FULL_LOAD_INTERVAL_MILLIS = 560;
 
   private static final int LASTING_LOAD_SAMPLE_COUNT = 8;
+  private static final int MIN_LOADING_TRACK_COUNT = 1_000;
 
   // A track's change of sweep costs bits, so an overload ends at a lower load than it starts.
   private static final double MIN_OVERLOAD = 1.5;
@@ -95,11 +96,11 @@ final class UnsentChanges {
   }
 
   /** Compares the changes since the last call with the {@code linkByteCount} of that time. */
-  void updateLoad(long linkByteCount, long nowMillis) {
+  void updateLoad(long linkByteCount) {
     load = changeCount * sweepEstimate.getBytesPerState() / linkByteCount;
     changeCount = 0;
     // New tracks raise the cost of all states until the codec has learned their periods.
-    boolean isLoading = backlog.hasQueuedBefore(nowMillis - TimeBase.LAG_BOUND_MILLIS);
+    boolean isLoading = backlog.countQueuedEntries() > MIN_LOADING_TRACK_COUNT;
     lastingLoad +=
         ((isLoading ? Math.min(1, load) : load) - lastingLoad) / LASTING_LOAD_SAMPLE_COUNT;
     backlog.isOverloaded =
