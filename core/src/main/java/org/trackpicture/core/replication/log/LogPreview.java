@@ -37,6 +37,7 @@ public final class LogPreview {
   private @Nullable LogReader reader;
   private LogPosition position = LogPosition.NONE;
   private SlotEntries slotEntries;
+  private long addedByteCount;
 
   // Each follows its median in small steps.
   private long medianAgeMillis;
@@ -81,7 +82,7 @@ public final class LogPreview {
     Unsaved oldest = unsavedEntries.peekFirst();
     if (oldest != null
         && (nowMillis - oldest.sinceMillis() > TimeBase.VOTE_BOUND_MILLIS
-            || log.getStore().findSavedSuccessor(oldest.entry().previous()) != null)) {
+            || findSavedReplacement(oldest.entry()) != null)) {
       // A new epoch has left the entry out, or the shard has stopped.
       discardPreviews(oldest.sinceMillis());
     }
@@ -90,7 +91,10 @@ public final class LogPreview {
     if (grant != null && leadMillis >= MIN_LEAD_MILLIS) {
       // An owner has its own entries one hop earlier than those of other posts.
       boolean isOwner = grant.owner().postId() == view.getLocalPostId();
-      decodeEntries(nowMillis - (isOwner ? leadMillis : 0), nowMillis);
+      if (isOwner || log.getStore().getAddedByteCount() != addedByteCount) {
+        addedByteCount = log.getStore().getAddedByteCount();
+        decodeEntries(nowMillis - (isOwner ? leadMillis : 0), nowMillis);
+      }
     } else {
       reader = null;
     }
@@ -102,8 +106,18 @@ public final class LogPreview {
   }
 
   private boolean isSaved(LogEntry entry) {
-    LogEntry saved = log.getStore().findSavedSuccessor(entry.previous());
-    return saved != null && saved.end().equals(entry.end());
+    LogPosition commit = log.getStore().getCommit();
+    LogEntry saved = findSavedReplacement(entry);
+    return saved != null
+        ? saved.end().equals(entry.end())
+        : commit.epoch() == entry.end().epoch() && !entry.end().isAfter(commit);
+  }
+
+  /** Returns the saved entry at the position of {@code entry}, once a later epoch has a commit. */
+  private @Nullable LogEntry findSavedReplacement(LogEntry entry) {
+    return log.getStore().getCommit().epoch() > entry.end().epoch()
+        ? log.getStore().findSavedSuccessor(entry.previous())
+        : null;
   }
 
   private void discardPreviews(long sinceMillis) {
