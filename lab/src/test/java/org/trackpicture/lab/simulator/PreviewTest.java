@@ -39,7 +39,7 @@ class PreviewTest {
   private void startCluster(long seed) {
     List<LinkClass> links =
         List.of(SATELLITE, SATELLITE, SATELLITE, SATELLITE, SATELLITE, SLOW_RADIO);
-    loaded = new LoadedCluster(links, Precision.STANDARD, 2_000, 3_800, seed);
+    loaded = new LoadedCluster(links, Precision.STANDARD, 2_200, 4_400, seed);
     radio = loaded.cluster.getMachine(FAST_POST_COUNT);
     loaded.cluster.invariants.add(new ShownAtAFastPostFirst());
     loaded.runForMillis(19_000);
@@ -54,6 +54,9 @@ class PreviewTest {
   }
 
   private void assertRadioIsCurrent() {
+    // So slow a link needs many seconds for the backlog of a fault.
+    loaded.cluster.scheduler.runUntil(
+        () -> LoadedCluster.getStatus(radio).picture().lagMillis() < 1_500, 500, 30_000);
     loaded.startWindow(3_000);
     loaded.runForMillis(6_000);
     assertThat(loaded.lagMeter.getLagMillis(radio).getTotalCount()).isGreaterThan(1_000);

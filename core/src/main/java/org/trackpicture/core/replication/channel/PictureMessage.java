@@ -23,6 +23,7 @@ public interface PictureMessage extends ChannelMessage {
     DIGEST,
     RELEASE,
     RESUBSCRIBE,
+    HELD_SHARDS,
     OPEN,
     STARTED,
     CLOSE,

@@ -179,7 +179,9 @@ final class Backlog {
 
   /** Returns the number of waiting creations and drops that are in no burst. */
   int countQueuedEntries() {
-    return Arrays.stream(groups).mapToInt(group -> group.priority.isBulk() ? 0 : group.queue.size()).sum();
+    return Arrays.stream(groups)
+        .mapToInt(group -> group.priority.isBulk() ? 0 : group.queue.size())
+        .sum();
   }
 
   /** Returns the waiting creations and drops. */

@@ -88,6 +88,8 @@ final class InboundStream {
     next.state = State.OPEN;
     next.lastRequestId = lastRequestId;
     List<Integer> unrequestedShards = applier.changeSource();
+    links.sendMessage(
+        backupId, new StreamMessage.HeldShards(selectShards(applier::hasHeldUpdates)));
     if (!unrequestedShards.isEmpty()) {
       links.sendMessage(backupId, new StreamMessage.Unsubscribe(unrequestedShards));
     }

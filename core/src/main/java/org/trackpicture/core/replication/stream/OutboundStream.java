@@ -138,6 +138,8 @@ final class OutboundStream {
       }
     } else if (request instanceof StreamMessage.Unsubscribe unsubscribe) {
       removeSubscriptions(StreamMessage.Begin.NO_REQUEST, unsubscribe.shards());
+    } else if (request instanceof StreamMessage.HeldShards held) {
+      releases.limitVerification(held.shards()::contains);
     } else if (request instanceof StreamMessage.Watch watch) {
       applyWatch(watch);
     } else if (request instanceof HandshakeMessage.SetBackup backup) {

@@ -89,6 +89,10 @@ final class RecordApplier {
     return shards[shard].lastStateMillis;
   }
 
+  boolean hasHeldUpdates(int shard) {
+    return !heldUpdates[shard].getNewestStates().isEmpty();
+  }
+
   boolean hasRequest(int shard) {
     return requests[shard] != null;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.TrackEncoder;
@@ -128,7 +129,11 @@ final class ReleaseSender {
   void removeShard(int shard) {
     discardedShards.clear(shard);
     previewMillis[shard] = Long.MIN_VALUE;
-    unverifiedStates.removeIf(state -> replica.getShardOf(state, null) == shard);
+    limitVerification(other -> other != shard);
+  }
+
+  void limitVerification(IntPredicate isHeld) {
+    unverifiedStates.removeIf(state -> !isHeld.test(replica.getShardOf(state, null)));
   }
 
   /** Queues a release, which leaves with the next frame. Returns whether it is a new one. */

@@ -29,6 +29,7 @@ interface StreamMessage extends PictureMessage {
           .add(Type.DIGEST, Digest.class)
           .add(Type.RELEASE, Release.class)
           .add(Type.RESUBSCRIBE, Resubscribe.class)
+          .add(Type.HELD_SHARDS, HeldShards.class)
           .add(Type.OPEN, HandshakeMessage.Open.class)
           .add(Type.STARTED, HandshakeMessage.Started.class)
           .add(Type.CLOSE, HandshakeMessage.Close.class)
@@ -143,6 +144,9 @@ interface StreamMessage extends PictureMessage {
       return frameCount - (index < 0 ? 0 : lags.get(index));
     }
   }
+
+  /** Only {@code shards} have states of the previous source that wait for their release. */
+  record HeldShards(List<Integer> shards) implements Request {}
 
   /** The dictionary can have previews of {@code shard} that will never be saved. */
   record Resubscribe(int shard) implements StreamMessage, OfShard {}
