@@ -1,5 +1,7 @@
 # Codec speed
 
+[codec-tables.md](codec-tables.md) has since replaced the full model's entropy coder.
+
 ## Problem
 
 Encoding and decoding took 37% of the protocol thread in `brigade`: about 1.7 µs per state with the fast model and 3.5 µs

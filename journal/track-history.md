@@ -8,7 +8,7 @@ take 4 bytes per update and 0.03 core. The code says "archive", because "history
 
 The codec is stateful, so a reader decodes from the start of a stream. One stream would need half a minute for one track's hour.
 
-- **Segments** bound the picture's read. Each file starts with the whole picture, and ends after 25 updates per track or 10 minutes.
+- **Segments** bound the picture's read. Each file starts with the whole picture, and ends after 40 updates per track or 10 minutes.
   The picture is a copy of the fan-out's, so the same step ends every gap, whatever caused it.
 - **Buckets** bound a track's read. A hash of the id selects one of the segment's codec streams.
 - **Chunks** bound the loss at a kill. Each second appends one frame per bucket, with an index and checksums. Nothing is synced, because
@@ -50,6 +50,26 @@ only reached, and is missed by a first read.** The cost on real posts under load
   picture saved only 1 MB, because new tracks fill the tables again. Smaller tables would allow 512 buckets, and halve a track's decoding.
 - A small picture gets fewer buckets. A post's first segment can start empty, and its 2 million updates in 16 buckets then added half to
   the work for a track's hour. A segment's length therefore follows its first picture too.
+
+## Less time and memory
+
+On real posts, recording took 0.032 core under `brigade`, and 0.65 core during the first load of `division`. A third and two thirds of that went to
+first states, and a fifth under `brigade` to sorting each chunk by id.
+
+- A frame's times follow the codec's own order, so nothing sorts by id. The fan-out thread copies each id's hash, which selects the bucket.
+- A stream's 25 small tables became one, and a segment discards its models after its first picture.
+- The facts of one report are one flag instead of about twenty, and a segment has 40 updates per track instead of 25.
+
+| 470 s of the benchmark's load, one run each at the same time, on an overloaded machine | Before | After |
+| --- | --- | --- |
+| Core | 0.039 | 0.026 |
+| Heap of the encoders and their dictionaries | 50 MB | 15 MB |
+| Bytes per update | 3.41 | 3.19 |
+| One track, median | 90 ms | 105 ms |
+| A picture, median and maximum | 1.1 s, 2.1 s | 1.2 s, 2.3 s |
+
+The changes were measured only together, and with the compact attributes of the same period. By extrapolation, `division` still needs about 0.25 core. Its
+200,000 updates a second would fit 0.1 core only if the history omitted versions.
 
 ## The console
 
