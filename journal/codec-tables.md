@@ -22,10 +22,11 @@ per cycle at best, and a load from outside 4 MB took 130 ns. Evicting the caches
 | `brigade-radar`, the same, on half of the tracks | 20.90 | 20.43 |
 | `brigade` and `field`, 58 s without a fault, before the lag followed shards | 12.12, 14.71 | 12.09, 14.75 |
 | `brigade` and `field`, seconds 30 to 55 of the first load | 13.72, 25.12 | 13.80, 24.94 |
-| Recorded ADS-B, trams and AIS from an untrained model, without first states | 11.74, 10.27, 9.86 | **11.81, 10.49, 10.14** |
+| Recorded ADS-B, trams and AIS from an untrained model, without first states | 11.74, 10.27, 9.86 | **11.81, 10.49, 10.13** |
 
 The constants were tuned on these replays and files, so only the runs in [where-the-time-goes.md](where-the-time-goes.md) are independent.
-**The short recordings cost 0.6 to 2.8% more.** I attribute that to one context per symbol, which learns more slowly than a sum of three.
+**The short recordings cost 0.6 to 2.8% more.** I attribute that to one context per symbol, which learns more slowly than a sum of three. The generator is unchanged, and its
+land tracks now cost 0.17 bits less than the trams.
 
 | Time to encode and decode | Old | New |
 | --- | --- | --- |
@@ -81,3 +82,7 @@ Not built:
 | The backup decodes every frame | Kept, at half of the cost |
 
 A mirror's start fell from 6.4 to 4.9 MB, through the smaller variables and Deflate.
+
+In the simulator, a relay among 8 satellite posts was killed 66 s into the brigade load (seed 3, one run each). The radio's longest saved-to-shown time was
+5.6 s at `1c7319c1` and 3.8 s at `02ddb8b9`, which also has the previews and other changes. **That misses 3.5 s.** The run has no time series, so the
+remaining cause is not measured; [relay-change.md](relay-change.md#a-loss-at-brigade-load) has the earlier account.

@@ -5,7 +5,7 @@ import org.trackpicture.core.track.Domain;
 
 /**
  * How the tracks of one domain move and are observed. The values are calibrated so that the codec
- * needs at least as many bits per update as for recorded ADS-B, tram and AIS reports; {@code
+ * needs about as many bits per update as for recorded ADS-B, tram and AIS reports; {@code
  * docs/performance.md} has the comparison.
  *
  * @param trackShare fraction of the ordinary (not hot) tracks

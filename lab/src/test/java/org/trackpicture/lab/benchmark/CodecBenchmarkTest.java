@@ -25,7 +25,9 @@ class CodecBenchmarkTest {
   private final CodecBenchmark benchmark =
       new CodecBenchmark(Precision.STANDARD, new PrintWriter(output));
 
-  /** The bounds are the codec's figures for the recorded reports, from docs/performance.md. */
+  /**
+   * The bounds are the fewest bits measured for the recorded reports; see journal/codec-tables.md.
+   */
   @ParameterizedTest
   @CsvSource({"AIR,11.74", "LAND,10.27", "SEA,9.86"})
   void syntheticReportsCostNoFewerBitsThanRecordedOnes(Domain domain, double recordedBits) {
