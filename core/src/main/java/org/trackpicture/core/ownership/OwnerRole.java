@@ -264,12 +264,13 @@ final class OwnerRole {
     long startIndex = storedLog.getLog().getIndex();
     boolean mustWait = false;
     for (Request request : submitted.requests()) {
-      Result result = earlierResults.isEmpty() ? null : earlierResults.remove(request);
-      if (result == null) {
-        result = sequencer.sequenceRequest(request, clusterTimeMillis);
-      }
-      mustWait |=
-          sequencer.requireConfirmation(request, result) || !(result instanceof Result.Refused);
+      Result.Saved earlier = earlierResults.isEmpty() ? null : earlierResults.remove(request);
+      Result result =
+          earlier != null ? earlier : sequencer.sequenceRequest(request, clusterTimeMillis);
+      // What an earlier epoch has saved need not wait for the first commit of this one.
+      boolean isFinal =
+          result instanceof Result.Refused || (earlier != null && earlier.savedAtMillis() != 0);
+      mustWait |= sequencer.requireConfirmation(request, result) || !isFinal;
 
       boolean isInDoubt =
           isHistoryUnknown

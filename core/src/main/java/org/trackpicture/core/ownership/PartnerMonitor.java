@@ -2,6 +2,7 @@ package org.trackpicture.core.ownership;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Announcement;
@@ -236,6 +237,15 @@ final class PartnerMonitor {
   private boolean mayBeInMinority(long sinceMillis) {
     return silences.size() >= PARTITION_PARTNER_COUNT
         && !membership.isRadio(localPost.getPostId())
-        && !membership.getReachability().hearsQuorumSince(sinceMillis);
+        && !membership.getReachability().hearsQuorumSince(sinceMillis)
+        && (localPost.getRoster().hasRadioQuorum() || !hearsMostFastPostsSince(sinceMillis));
+  }
+
+  /** A post hears few radios itself, so it can be in a quorum without hearing one. */
+  private boolean hearsMostFastPostsSince(long sinceMillis) {
+    List<Integer> fastIds =
+        localPost.getPeerIds().stream().filter(id -> !membership.isRadio(id)).toList();
+    return 2 * fastIds.stream().filter(id -> links.getLastHeardMillis(id) >= sinceMillis).count()
+        >= fastIds.size();
   }
 }

@@ -86,6 +86,9 @@ final class Placement {
     Plan plan = planner.getPlan();
     int ownerId = plan.ownerIds().get(grant.shard());
     List<Integer> standbyIds = plan.getStandbyIds(grant.shard());
+    if (ownerId != NO_POST && !isDraining && shouldLeaveRadio(ownerId)) {
+      return selectFastOwnerGroup(grant, ownerId);
+    }
     boolean isDue =
         planner.isSettled(grant.shard()) && clock.getMonotonicMillis() >= nextMoveMillis;
     boolean movesOwner =
@@ -114,11 +117,35 @@ final class Placement {
     }
     List<Integer> groupIds =
         completeGroup(grant, movesOwner ? ownerId : localId, standbyIds, isDraining);
-    if (groupIds.equals(grant.getMemberIds()) || groupIds.size() < 2 || hasCutPath(groupIds)) {
+    // A third radio would only stand in for a fast post that is not yet stable.
+    if (groupIds.equals(grant.getMemberIds())
+        || groupIds.size() < 2
+        || groupIds.stream().filter(membership::isRadio).count() > 2
+        || hasCutPath(groupIds)) {
       return List.of();
     }
     nextMoveMillis = clock.getMonotonicMillis() + MOVE_INTERVAL_MILLIS;
     return groupIds;
+  }
+
+  /** Returns whether this radio has only stood in for the fast posts. */
+  private boolean shouldLeaveRadio(int plannedOwnerId) {
+    int localId = membership.getLocalPostId();
+    return membership.isRadio(localId)
+        && !membership.isDegraded(localId)
+        && !membership.isRadio(plannedOwnerId);
+  }
+
+  /** The returning posts' reports overload a radio, so this move awaits no settled plan. */
+  private List<Integer> selectFastOwnerGroup(Grant grant, int plannedOwnerId) {
+    List<Integer> groupIds = new ArrayList<>(grant.getMemberIds());
+    int ownerId =
+        groupIds.stream().filter(id -> !membership.isRadio(id)).findFirst().orElse(plannedOwnerId);
+    groupIds.removeIf(id -> id == ownerId);
+    groupIds.add(0, ownerId);
+    return membership.isStable(ownerId) && !hasCutPath(groupIds)
+        ? groupIds.stream().limit(1 + settings.standbyCount()).toList()
+        : List.of();
   }
 
   /** Returns the other posts whose path to one of {@code memberIds} is known to be cut. */
