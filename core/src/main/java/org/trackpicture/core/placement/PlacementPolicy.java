@@ -465,10 +465,10 @@ public final class PlacementPolicy {
   }
 
   private static double getStandbyDiscount(Candidate owner, Candidate standby) {
-    if (owner.radio() != standby.radio()) {
-      return RADIO_DISCOUNT_MILLIS;
+    if (standby.radio()) {
+      return RADIO_PAIR_DISCOUNT_MILLIS;
     }
-    return owner.radio() ? RADIO_PAIR_DISCOUNT_MILLIS : STANDBY_DISCOUNT_MILLIS;
+    return owner.radio() ? RADIO_DISCOUNT_MILLIS : STANDBY_DISCOUNT_MILLIS;
   }
 
   /** A radio's backup becomes its next relay, and is then the first standby without a copy. */
