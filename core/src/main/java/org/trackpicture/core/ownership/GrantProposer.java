@@ -41,7 +41,7 @@ final class GrantProposer {
   /** The other post that is to run the vote on {@code ownProposal}. */
   private @Nullable Incarnation delegate;
 
-  private @Nullable Incarnation preparingCandidate;
+  private @Nullable Incarnation askedRunner;
   private long ownProposalMillis;
   private long foreignProposalMillis;
 
@@ -65,7 +65,7 @@ final class GrantProposer {
     ownProposal = null;
     foreignProposal = null;
     delegate = null;
-    preparingCandidate = null;
+    askedRunner = null;
   }
 
   @Nullable Grant getOwnProposal() {
@@ -104,22 +104,30 @@ final class GrantProposer {
 
   /**
    * Returns the holder of the highest ballot, which needs no prepare phase, or else the nearest of
-   * {@code usableMembers} and {@code candidates}. Every member makes the same choice among members.
+   * {@code usableMembers} and {@code candidates}. A vote fills a radio's link, so that holder
+   * counts only in a quorum of radios, and only if saving waits for the vote.
    */
-  Incarnation selectRunner(List<Incarnation> usableMembers, List<Incarnation> candidates) {
+  Incarnation selectRunner(
+      List<Incarnation> usableMembers, List<Incarnation> candidates, boolean isUrgent) {
     Incarnation holder = consensus.getBallotHolder(getGrant());
+    boolean prefersHolder =
+        !membership.isRadio(holder.postId())
+            || (isUrgent && membership.getRoster().hasRadioQuorum());
+    if (prefersHolder && (usableMembers.contains(holder) || candidates.contains(holder))) {
+      return holder;
+    }
     return Stream.concat(usableMembers.stream(), candidates.stream().filter(this::isWorthDetour))
-        .min(Comparator.comparingInt(runner -> rankRunner(runner.postId(), runner.equals(holder))))
+        .min(
+            Comparator.comparingInt(this::getDelayClass)
+                .thenComparing(runner -> !runner.equals(holder)))
         .orElseThrow();
   }
 
-  /** A radio's vote would be slow, unless the radios are the quorum. */
-  private int rankRunner(int postId, boolean holdsBallot) {
-    if (membership.isRadio(postId) && !(holdsBallot && membership.getRoster().hasRadioQuorum())) {
-      return holdsBallot ? Integer.MAX_VALUE - 1 : Integer.MAX_VALUE;
-    }
-    float delayMillis = membership.getLinkDelayMillis(postId);
-    return holdsBallot ? -1 : Math.round(delayMillis / PlacementPolicy.DELAY_CLASS_MILLIS);
+  private int getDelayClass(Incarnation runner) {
+    float delayMillis = membership.getLinkDelayMillis(runner.postId());
+    return membership.isRadio(runner.postId())
+        ? Integer.MAX_VALUE
+        : Math.round(delayMillis / PlacementPolicy.DELAY_CLASS_MILLIS);
   }
 
   /** A radio reaches a few voters sooner by itself. */
@@ -129,16 +137,13 @@ final class GrantProposer {
             > links.getRoundTripMillis(candidate.postId());
   }
 
-  /**
-   * Starts the prepare phase at {@code runner}, unless that is another member, which sees the
-   * reason itself. Returns whether this post need not wait for it.
-   */
+  /** Starts the prepare phase at {@code runner}, and returns whether this post need not wait. */
   boolean prepareVote(Incarnation runner) {
     if (runner.equals(membership.getLocalIncarnation())) {
       return consensus.prepareNextEpoch(getGrant());
     }
-    if (!getGrant().getMembers().contains(runner) && !runner.equals(preparingCandidate)) {
-      preparingCandidate = runner;
+    if (!runner.equals(askedRunner) && !runner.equals(consensus.getBallotHolder(getGrant()))) {
+      askedRunner = runner;
       messenger.sendToMember(runner.postId(), new PrepareRequest(getGrant()));
     }
     return true;
@@ -185,6 +190,7 @@ final class GrantProposer {
   /** A delegate tells the named posts of its vote. One that lacks processor time is still heard. */
   boolean isDelegateSilent() {
     return foreignProposal == null
+        && !membership.isRadio(membership.getLocalPostId())
         && Objects.requireNonNull(ownProposal)
             .getMembers()
             .contains(membership.getLocalIncarnation())

@@ -167,7 +167,10 @@ final class PartnerMonitor {
                     .getReachability()
                     .hearsQuorumSince(links.getLastHeardMillis(postId) + OUTAGE_SPREAD_MILLIS)
             : links.isUnheardBy(postId) && sinceOutageMillis > TimeBase.VOTE_BOUND_MILLIS;
-    if (isSuspect) {
+    // After a long outage, the grants that were decided meanwhile need a round trip to arrive.
+    if (isSuspect
+        && (silence == null
+            || nowMillis >= silence.graceEndMillis - TimeBase.ROUND_TRIP_BOUND_MILLIS)) {
       return Verdict.SUSPECT;
     }
     return links.isSilent(postId) ? Verdict.SILENT : Verdict.HEALTHY;

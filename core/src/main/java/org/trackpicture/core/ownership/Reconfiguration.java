@@ -255,7 +255,8 @@ final class Reconfiguration {
                         || (partnerMonitor.hasStalledDisk(other.postId())
                             && partnerMonitor.assessPartner(other) == Verdict.HEALTHY))
             .toList(),
-        copies.getCandidates());
+        copies.getCandidates(),
+        plannedIds.isEmpty() || verdicts.containsValue(Verdict.SUSPECT));
   }
 
   private void proposeGroup(
@@ -385,7 +386,7 @@ final class Reconfiguration {
     if (copies.isEmpty()) {
       setCandidates(selectCandidates(), true);
     }
-    Incarnation runner = proposer.selectRunner(List.of(local), copies.getCandidates());
+    Incarnation runner = proposer.selectRunner(List.of(local), copies.getCandidates(), true);
     prepareVote(runner);
     if (!copies.isEmpty() && copies.isComplete()) {
       List<Incarnation> group =

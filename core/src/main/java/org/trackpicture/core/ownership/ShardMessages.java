@@ -63,7 +63,7 @@ final class ShardMessages {
     }
   }
 
-  /** Asks a candidate to run the prepare phase of the epoch after {@code grant}. */
+  /** Asks the receiver to run the prepare phase of the epoch after {@code grant}. */
   @SentAs(MessageType.PREPARE_REQUEST)
   record PrepareRequest(Grant grant) implements GrantMessage {}
 
