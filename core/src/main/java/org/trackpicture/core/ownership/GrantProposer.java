@@ -104,30 +104,25 @@ final class GrantProposer {
 
   /**
    * Returns the holder of the highest ballot, which needs no prepare phase, or else the nearest of
-   * {@code usableMembers} and {@code candidates}. A vote fills a radio's link, so that holder
-   * counts only in a quorum of radios, and only if saving waits for the vote.
+   * {@code usableMembers} and {@code candidates}. A vote fills a radio's link, so a radio comes
+   * last, unless saving waits for the vote and the radios are the quorum.
    */
   Incarnation selectRunner(
       List<Incarnation> usableMembers, List<Incarnation> candidates, boolean isUrgent) {
     Incarnation holder = consensus.getBallotHolder(getGrant());
-    boolean prefersHolder =
-        !membership.isRadio(holder.postId())
-            || (isUrgent && membership.getRoster().hasRadioQuorum());
-    if (prefersHolder && (usableMembers.contains(holder) || candidates.contains(holder))) {
-      return holder;
-    }
+    boolean avoidsRadios = !(isUrgent && membership.getRoster().hasRadioQuorum());
     return Stream.concat(usableMembers.stream(), candidates.stream().filter(this::isWorthDetour))
         .min(
-            Comparator.comparingInt(this::getDelayClass)
-                .thenComparing(runner -> !runner.equals(holder)))
+            Comparator.comparing(
+                    (Incarnation runner) -> avoidsRadios && membership.isRadio(runner.postId()))
+                .thenComparing(runner -> !runner.equals(holder))
+                .thenComparingInt(runner -> getDelayClass(runner.postId())))
         .orElseThrow();
   }
 
-  private int getDelayClass(Incarnation runner) {
-    float delayMillis = membership.getLinkDelayMillis(runner.postId());
-    return membership.isRadio(runner.postId())
-        ? Integer.MAX_VALUE
-        : Math.round(delayMillis / PlacementPolicy.DELAY_CLASS_MILLIS);
+  private int getDelayClass(int postId) {
+    float delayMillis = membership.isRadio(postId) ? 0 : membership.getLinkDelayMillis(postId);
+    return Math.round(delayMillis / PlacementPolicy.DELAY_CLASS_MILLIS);
   }
 
   /** A radio reaches a few voters sooner by itself. */

@@ -195,6 +195,14 @@ final class ShardMember {
     List<Incarnation> previousStandbys = grant == null ? List.of() : grant.standbys();
     // The first grant is the stored one, after which this post can have become a candidate.
     boolean isRestored = grant == null;
+    if (newGrant.reason() != Grant.Reason.HANDOFF) {
+      // Only another member may have seen the failure, and this one must not undo the removal.
+      partners.stream()
+          .filter(partner -> !newGrant.getMembers().contains(partner))
+          .map(Incarnation::postId)
+          .filter(membership::isStable)
+          .forEach(membership::recordOutage);
+    }
     endRoles(newGrant);
     grant = newGrant;
 
