@@ -392,7 +392,8 @@ final class ShardMember {
       boolean isPaced = ownerRole != null && membership.hasRadioEnd(partners.get(0).postId());
       waitingRequests.releaseRequests(isPaced || mustRequestsWait());
       if (ownerRole != null && isPaced && !mustRequestsWait()) {
-        waitingRequests.releaseNewestRequests(ownerRole.isInstalled());
+        waitingRequests.releaseNewestRequests(
+            ownerRole.isInstalled() && !sender.isLinkBusy(partners.get(0).postId()));
       }
     }
     if (ownerRole != null) {

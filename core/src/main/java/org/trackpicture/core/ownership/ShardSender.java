@@ -217,7 +217,11 @@ final class ShardSender {
   boolean hasUnsentBytes(int receiverId) {
     return getTransfer(receiverId).unsentChunks != null
         || !getTransfer(receiverId).tasks.isIdle()
-        || pacer.getQueuedBytes(receiverId) > Network.MAX_DATAGRAM_BYTES;
+        || isLinkBusy(receiverId);
+  }
+
+  boolean isLinkBusy(int receiverId) {
+    return pacer.getQueuedBytes(receiverId) > Network.MAX_DATAGRAM_BYTES;
   }
 
   private void startAttempt(
