@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.HistoryStatus;
 import org.trackpicture.core.post.PostStatus;
@@ -322,12 +322,14 @@ class RolledBackQuorumTest {
   /** Returns a track that a pair of non-voters has saved between the restore and the power loss. */
   private static String cutPowerAfterRestoreOfVoters(ScriptedCluster script) {
     List<Machine> machines = script.cluster.getMachines();
-    int shard =
-        IntStream.range(0, script.cluster.getShardCount())
-            .filter(index -> Collections.min(script.cluster.getGrant(index).getMemberIds()) > 2)
-            .findFirst()
-            .orElseThrow();
-    saveTrack(script, script.workload.getTrackId(shard, 100));
+    Machine owner = machines.get(3);
+    int shard = owner.postId + 1;
+    machines.subList(0, 3).forEach(voter -> voter.getProcess().getPost().setDraining(true));
+    script.runUntil(
+        "no voter is the standby", () -> script.cluster.getGrant(shard).standby().postId() > 2);
+    saveHomeTrack(script, owner);
+    Grant grant = script.cluster.getGrant(shard);
+    assertThat(grant.standby().postId()).isGreaterThan(2);
     List<List<byte[]>> backups = copyDisks(machines.subList(0, 3));
     script.cluster.invariants.clear();
     script.runForMillis(3_000);
