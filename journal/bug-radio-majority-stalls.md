@@ -80,5 +80,40 @@ The second radio removes most stalls of the partition, and lengthens those of th
 whose links the relays' new streams fill: one notice took 7.4 s. `RadioBrigadeReturnTest` is an expected failure for the return; no test covers the jam's 9.5 s. The next step is to trace why the log's
 channel waits that long on such a path. If that cannot be fixed, a fast second standby may be the better default.
 
-`experiments/radio-return-moves.patch`, on `6bdec99d`, avoids two kinds of needless move at the return: to a group of three radios, and away from a radio that
-is a member already. With seed 1 it removed the six false takeovers. Only these scenario runs have tested it.
+## The return of the fast posts, traced
+
+These runs are simulated at full scale, with 20 s of warm-up, a partition of 14 s, 25 s after it, and only the measured consoles. A p99 of so short a run is
+that of the return.
+
+| Build | Second standby | Stalls over 5 s, seeds 1 and 2 | Longest | Fast p99 |
+| --- | --- | --- | --- | --- |
+| Owners send their entries; before the radios' previews | A fast post | 50, 23 | 20.1, 8.8 s | 3.9, 4.2 s |
+| The same | A radio | 4, 3 | 6.2, 7.4 s | 9.0, 4.8 s |
+| The same, and a radio hands a shard to a fast owner in one move | A radio | 5, 2 | 6.8, 5.5 s | 7.2, 6.7 s |
+| With the previews, the new codec and the final placement | A radio | 22, 12 | 9.1, 9.9 s | 9.3, 8.8 s |
+| The same, and a radio keeps its role unless the gain is large | A radio | 21, 7 | 8.9, 13.1 s | 9.1, 7.5 s |
+| The same, with a later overload rule for streams | A radio | not run, 12 | 9.6 s | 19.6 s |
+| The same, fast posts run planned votes, and none suspects a partner right after its outage | A radio | 20, 4 | 8.9, 6.9 s | 9.5, 12.7 s |
+
+**Two radios stay the default.** A stall breaks a promise and a p99 misses a target, and the fast second standby had about ten times the stalls. It
+remains the better design for the p99. To get it, make `PlacementPolicy.needsRadio` return false for the second standby. The earlier experiment's rule against
+a third radio is now in the product.
+
+The fourth row shows that the figures depend more on the streams than on the groups; which of its three changes caused that was not separated.
+The single move brings the shards to a fast owner 7 to 12 s after the return, in place of 12 to over 25 s, but did not lower the number of stalls.
+
+**Where a radio's link goes.** It already carries about 180 of its 256 kbit/s during the partition. In the first 10 s after it, a mean radio also sends these:
+
+| Traffic | kbit |
+| --- | --- |
+| Its inventory, to the new relay | 90 |
+| The missed entries, to each of five fast posts | 90 to 200 |
+| Copies of its logs | 100 to 190 |
+| Votes and proposals | 100 |
+| Grants, in answer to the fast posts' stale requests and queries | 65, before the last row |
+
+That is 450 to 650 kbit, or 6 to 9 s of the spare rate, and twice as much at a radio that owns several pool shards. Meanwhile its downlink is offered 300 to 380 kbit/s,
+because the mesh, five fast posts and the new stream each get a share. So it loses datagrams of every channel, and a notice waits seconds for its retransmission.
+
+**Still open.** This is no physical bound. One copy of the missed entries through the relay would do, and the downlink could be shared without a surplus.
+`RadioBrigadeTest` and `RadioBrigadeReturnTest` remain expected failures.

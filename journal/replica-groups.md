@@ -100,10 +100,4 @@ A simulated second of the full `field` load takes about seven seconds of one pro
 | `mass-takeover` | Four in 80 s | No violation and no false takeover; takeover 1.9 s, replacement of a standby 3.3 s |
 | `gray-failures` | Six in 100 s | No stall over 4 s. The post with a twentieth of a core missed 197 results. Two false takeovers came from a rule that now applies only to a quorum of radios. |
 
-`chaos` and `degraded-links` were not run, and none of these ran on real processes. [Performance](../docs/performance.md) has `field` on real processes.
-
-## On real processes
-
-The question for a 32-core machine: do `double-loss` and `area-jamming` meet their targets at full size and length on real processes, and if not, in which
-phase of a takeover does the time go?
-The same question applies to `chaos`, `gray-failures`, `degraded-links`, `mass-takeover` and `radio-brigade`.
+[Correlated faults on real processes](groups-at-full-size.md) has the later runs, and [who runs a vote](vote-runner.md) the later rules.

@@ -1,0 +1,29 @@
+# Correlated faults on real processes
+
+The question for a 32-core machine: do the scenarios of correlated and gray faults meet their targets at full size, and if not, where does the
+time go? Each row is one run of 24 posts.
+
+| Scenario | Build, seed, load time | Violations | Figures | Missed |
+| --- | --- | --- | --- | --- |
+| `double-loss` | `5296f289`, 1, 300 s | 0 | Stall 3.4 s; fast p95 1.52 s, p99 2.39 s; 0.29% failed | p95 (1.5 s) and failures (0.1%) |
+| `area-jamming` | `5296f289`, 1, 300 s | 0 | Stall 3.6 s; healthy p95 1.38 s, p99 2.18 s; 0.03% failed | None |
+| `chaos` | `df096d4e`, 90319, 170 s | 0 | Saved-to-shown p99 0.67 s at fast posts, 5.96 s at radios | The radios (4 s) |
+| `gray-failures` | `df096d4e`, 1, 300 s | 3,679 | Stall 6.5 s; 0.21% failed; fast saved-to-shown p99 1.40 s | Two stalls, and 3,677 missing results |
+
+The host withheld 7% of the processor time during `gray-failures`, whose 18 faults were 17 s apart in place of 45 s. The analysis of `double-loss` ran
+for 34 s at low priority beside the warm-up of `area-jamming`.
+
+## Causes
+
+**`double-loss`.** The takeovers are near their floor: 1.3 to 1.6 s to the decision between line-of-sight posts, and 3.3 s to the first result between geostationary
+ones. Few reports failed there. Most failed later, at posts without a fault:
+
+- The line-of-sight uplinks were 90 to 95% full before any fault, because those posts were in the groups of 63% of the reports. A pause of 0.4 s at one of them
+  led to its removal from all groups. The run had 104 false takeovers.
+- After the loss of two relays, the snapshots for the new mirrors took 2.5 to 3.8 Mbit/s each way for over 15 s, in a simulation of the same two losses.
+- Each loss also moved the surviving standby, so the run had 941 moves.
+- Radios whose relay was lost changed it only after up to 3.5 s.
+
+**`gray-failures`.** All violations came from posts with a twentieth of a core. The missing results are those of such a post, whose protocol thread did not run for 8 s.
+One stall, of 6.5 s, probably met a planned move whose vote had been left to that post. The owner now prepares when its delegate does not answer, and then
+only removes it. In the other, of 5.1 s, a radio lost one standby by a false takeover and the other 0.7 s later.
