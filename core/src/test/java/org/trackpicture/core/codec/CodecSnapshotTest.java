@@ -46,7 +46,7 @@ class CodecSnapshotTest {
           successor.setGroup(group);
           List<TrackState> states = history.createFrame();
 
-          long clockMillis = 1_000L * round + 70 * group;
+          long clockMillis = 1_000L * round + 70L * group;
           long holdMillis = 500L * (round % 3);
           assertThat(successor.encodeFrame(states, clockMillis, holdMillis))
               .as("seed %d, round %d", seed, round)
