@@ -40,3 +40,5 @@ position new times; it gets a validity of a day instead. A cancellation is a wit
 drop only for an alert. As a plain drop, it would either be forbidden to a sensor or let one drop any track.
 
 For `a-u-X`, the types `a-u` and `a-u-Z` would not claim a dimension, but we could not confirm that ATAK has a symbol for them.
+
+`node-tak` does not escape `&` in a callsign, so a post counts such an event as `invalid`.
