@@ -33,6 +33,17 @@ land tracks now cost 0.17 bits less than the trams.
 | Full model, `brigade`, three runs at the same time | 4.66-4.70, 4.45-4.49 µs | 2.46-2.48, 2.50-2.53 µs |
 | Fast model, shard logs in 50 ms frames with evicted caches, one run | 1.21, 1.08 µs | 1.35, 1.10 µs |
 
+| Cores per stream on real posts of `brigade`, one 30 s profile each | `1c7319c1` | `39c05244` |
+| --- | --- | --- |
+| A relay's encoding | 0.094-0.103 | 0.062-0.068 |
+| A mirror's decoding | 0.089-0.094 | 0.067-0.070 |
+| A radio's decoding | 0.088 | 0.061-0.069 |
+| The logs' decoding at a plain post | 0.033 | 0.029-0.035 |
+| The track history at a radio | 0.028 | 0.018-0.020 |
+
+The second host withheld 6% of its time, and the fan-out took 1.65 times as long there, so these figures probably understate the gain. Loads of
+the distributions' rows are a quarter of that profile, although a frame prefetches the frequent ones.
+
 ## The design
 
 | Part | Before | After |
