@@ -37,6 +37,31 @@ time, and was not taken because of a division's pauses.
 Not built: a warm-up after a restart with a stored picture, which would compete with the post's roles; and loss inside the warm-up, so the
 link layer's repairs are still compiled under load.
 
-## Full size
+## A warm-up on a virtual clock
 
-Question for a machine with 32 cores: does `cold-start` still collapse, which posts refuse and why, and does code without uncommon traps repay its cost?
+Problem: among 24 starting posts, the warm-up showed 2,700 to 5,400 updates in 30 s, and about 100 where a post had 0.8 core. Five protocol threads
+polled in interpreted code, and the private cluster spent most of the time on connecting. C2 thus compiled idle code, and discarded it at the first load.
+
+Each row is one run of five or four posts on four cores of a busy machine, and adds to the one before it:
+
+| Change | Updates shown by the warm-up | What it showed |
+| --- | --- | --- |
+| Before | 70 to 200 in 30 s | |
+| One thread steps five posts on a virtual clock. The fifth makes a follower, which groups of three among three fast posts lacked. It loses 1% of the datagrams, and pauses a post. | 18,000 in 70 s | 650 MiB resident: 6,000 tracks kept first states in the majority, and the closed posts stayed reachable through their unanswered requests. |
+| 1,200 tracks, one history, and results for a closed post's requests | 32,000 in 50 s | C2 got 0.23 to 0.28 core of one. |
+| Its threads at nice 15, later 19 | 26,000 | C2 got 0.35 to 0.44 core, and compiled 3,400 methods instead of 2,100. |
+| A full collection at its end | | The first load no longer began with 123 MB of garbage. |
+
+It now takes up to 50 s, which is longer than a command may wait. So the bootstrap is no longer delayed, and a new post is `recovering` until the warm-up
+ends or a track arrives. A cluster of 24 posts on 32 cores is ready about 20 s later than before. There the warm-up shows 28,000 to 37,000 updates on a
+quiet host, and 5,000 to 19,000 on one that withholds processor time.
+
+**What remains.** A post needs about 4,500 C2 compilations of 8 to 10 ms each, and 15,000 of C1. With 1.3 cores per post, the warm-up ends before C2 does:
+in the first 17 s of `field`, C2 still takes 0.2 to 0.3 core. About 150 methods are deoptimized at the first load, among them the protocol's main loop,
+because no warm-up is under pressure. A restarted post gets no warm-up, and its 0.95 core is still the highest of a `brigade` run.
+
+Code without uncommon traps (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) has a tenth of the deoptimizations. Six pairs of full-size runs could
+not separate its effect from the host's: on the only quiet pair, 28% of `cold-start`'s first 50 s failed with it and 26% without. Side by side on four
+posts, it made the protocol thread 8% slower. It was not taken.
+
+Question for a machine with 32 cores: does `cold-start` meet its targets once the posts can read their quota? [overload.md](overload.md) has the answer.

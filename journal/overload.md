@@ -67,3 +67,36 @@ one for 40 s. Two runs of each version ran side by side; the fractions include t
 | --- | --- | --- | --- | --- |
 | `582a469` | 77%, 82% | 13%, 11% | 9.2%, 5.7% | 11.0, 5.7 |
 | Chosen | 91%, 91% | 4.8%, 4.1% | 2.3%, 2.7% | 3.0, 4.4 |
+
+## Degrading under a quota
+
+Problem: `cold-start` failed 53 to 59% of its reports, with stalls of a minute. Five posts with half a core each and 12,000 reports/s saved 0.2%. Of
+that half core, the protocol thread got 0.07. The HTTP threads took 0.10, mostly for retries and handshakes, the fan-out 0.08 for the local contacts of
+reports that had failed, and the compilers 0.17. Every admitted request missed its deadline, cost its full price, and came back up to three times.
+
+Single runs of 40 s on four cores of a busy machine, with the `field` load from the first second. Each row adds to the one before it. From the third
+row on there were four posts and 10,000 reports/s, so the step to it is not one change's gain.
+
+| Change | Failed | Longest stall, s | False takeovers | Slowest result, s |
+| --- | --- | --- | --- | --- |
+| Before | 99.6% | 55 | 22 | 8.1 |
+| Under pressure: a period of 20 ms, a fan-out cycle of 200 ms, 250 contacts a second, 503 from a late event loop, and an earlier timeout. The new warm-up. | 94.5% | 44 | 32 | 4.9 |
+| A window for pending requests; a warm-up that frees its memory | 31% | 2.6 | 0 | 4.5 |
+| Each post on one processor, by hand; a faster reopening; the warm-up at nice 15 | 3.3% | 1.2 | 0 | 3.6 |
+| The same without the confinement, in two runs; the second had a profiler and 25 s | 6.5%; 22% | 1.4 | 0 | 4.4 |
+| **Chosen:** the post confines itself; the window follows `unknown` results; the history at nice 10; deferred checkpoints; 2 s in the input queue | **0** | 0.5 | 0 | 2.9 |
+
+- **Pressure** is the share of time in which the protocol thread is ready but does not run. It covers a quota, a busy machine and stolen time alike,
+  and is zero for a thread that is only busy. The fan-out's share fell from 0.08 to 0.01 core.
+- **Priorities do nothing under a quota,** because each thread has a processor of its own and all spend the quota together. C2 took half of it, while the
+  work itself needed 0.23 core. The JVM cannot pause C2, and a compiler directive would exclude methods for good. On one processor, C2 gets only idle time.
+  By itself, on posts without a warm-up at 8,000 reports/s, that took the failures from 72% to 40%.
+- **The first window closed when any result was late.** At full size, a submission spans every owner, so one slow owner closed all windows, and nearly
+  everything was refused for 8 s. It now closes when a quarter of the results are `unknown`. A window per owner inside `Ingress` would be more exact, and was
+  not built. In a model of one queue, weighting fast answers threefold made the window oscillate; a weight inverse to the latency does not.
+- **A wrong belief lasted for twelve full-size runs:** that the confinement worked. `ip netns exec` mounts a new `/sys`, so no lab post saw its quota. The
+  lab now uses `nsenter`. Without the confinement, 26 to 32% of the first 50 s failed on quiet hosts, with stalls of 2.8 to 5.3 s, and 52 to 87% on hosts that
+  withheld processor time, with stalls of up to 37 s.
+
+A post without a warm-up still stalls once, for 10 s, when a full load meets it on half a core: it admits 4.5 s of load before the first `unknown` result.
+A window that starts closed would prevent that, but would refuse the first load of every small cluster on a busy machine.

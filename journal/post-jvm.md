@@ -361,3 +361,26 @@ The profile is now flat, and mostly cache misses. What remains, by estimate:
 **These gains did not show at full scale.** In `brigade` with 40 s of warm-up and 60 s, the worst post used 0.83 to 0.87 core and 644 to 663 MiB,
 against 0.66 to 0.69 and 431 to 511 for 0.3.0. That is the same ratio of processor time as before. Merges and federation arrived in between, and
 that post was not profiled; in so short a run it is probably the restarted one, whose time is mostly compilation.
+
+## The heap's feedback, and what is fixed
+
+Problem: resident memory was three times the live heap. G1 applies `MinHeapFreeRatio` to all used space at the end of a marking, and that includes the
+young generation, which has taken all free space. Each marking could therefore grow the heap, and make the young generation larger for the next.
+
+Four posts with 28,000 or 60,000 tracks, one run each:
+
+| Change | Its own gain |
+| --- | --- |
+| The heap grows only while the young generation lacks its size; a full collection ends the warm-up | The heap's peak fell from 333 to 231 MiB. |
+| One code heap instead of three, so that C2's code reuses the space of C1's | 17 MiB resident, side by side |
+| A tenuring threshold of 4, with larger survivor spaces | Side by side, 0.5 MB instead of 2 MB is promoted per collection, with equal pauses. So markings are a quarter as frequent. |
+| One collector thread | Pauses of 23 ms instead of 14 ms, for 0.003 core. Rejected. |
+| One timer for all pending requests, in place of two per request | That thread woke 87 times a second, for 0.005 core. |
+
+About 190 MiB lie outside the heap: 46 of metaspace, of which 1,750 lambdas are the largest group; 30 to 43 of code; 40 of G1's tables and remembered sets; 32 of
+the JVM's own files; and 40 of symbols, Netty's buffers and fragments. With a young generation of 64 MiB and 24 MiB of garbage, 320 MiB leave 42 MiB for
+live data. The serial collector would save about 70 MiB, and its full collections remain too long.
+
+The protocol thread of a plain post spent 0.05 of its 0.21 core on polls, in a dozen places of under 0.007 each. The rest is per datagram, message
+and update. A period of 8 ms would save 0.03 core and add about 16 ms to a report, by calculation; the p99 has no such room, so only a post under pressure
+lengthens it. The log's two syncs per batch are the floor of its 0.025 to 0.035 core. One HTTP loop would save 0.008.
