@@ -59,3 +59,8 @@ so the bound can still be missed by a second. The lab's sensors leave a post tha
 At half a core nothing is starved, but results came after up to 5.7 s (105 and 229 violations), because a collection or a throttled period
 followed the deadline. A request now also reserves its loop's longest recent delay, and two runs had none late. [cold-start.md](cold-start.md)
 has the warm-up.
+
+**Shedding, and one processor.** [overload.md](overload.md#degrading-under-a-quota) has the later work. No result was missing in 14 full-size runs, nine of them
+`cold-start`, nor in three runs of four posts in which one had a twentieth of a core; the slowest result took 4.8 s. A collection under such a quota can still
+outlast the deadline. `cold-start` stalls for 15 s, so the issue stays open. Both simulator tests still fail, because the simulated host has neither the server's
+input queue nor its timer.

@@ -98,5 +98,29 @@ row on there were four posts and 10,000 reports/s, so the step to it is not one 
   lab now uses `nsenter`. Without the confinement, 26 to 32% of the first 50 s failed on quiet hosts, with stalls of 2.8 to 5.3 s, and 52 to 87% on hosts that
   withheld processor time, with stalls of up to 37 s.
 
+### At full size
+
+One run of `cold-start` with seed 91501, for 120 s on 32 cores, of which the host withheld about a tenth. It **still misses** its targets:
+
+| | Before, 60 s | Now | Target |
+| --- | --- | --- | --- |
+| Failed reports | 53 to 59% | 22% | 1% |
+| Longest stall | 55 to 63 s | 15 s | 5 s |
+| False takeovers | | 31 | 0 |
+| Slowest result | | 4.7 s | 5 s |
+
+The runs differ in length, and the build also has a cheaper codec and smaller tracks. Four fifths of the failures, and the stalls, are in the first
+25 s; after 72 s nothing was refused. What stands in the way:
+
+- On that host the warm-up showed only 10,500 updates, so C1 and C2 still took 0.15 of the half core in the first 18 s, and the rest ran in slow code.
+- The first load of 60,000 tracks arrives within 10 s. Inputs then wait for up to 2.5 s at each of four hops, and the window learns of it only from the first
+  `unknown` results, 4.5 s later. Such posts count as impaired, which causes the takeovers.
+- A warm relay needs 0.8 core for the `brigade` load, and a plain post 0.5. Half a core suffices only with the slowdown, so no post has time to catch up.
+
+`field` refused no report and broke no promise in three runs on hosts that withheld processor time, against 15,000 and 210,000 refusals before.
+
+The slowdown first began when 15% of the time was denied. In a `brigade` run whose host withheld a quarter for 50 s, it doubled every post's periods, although
+all kept up; by calculation that added 0.1 s to the p99 of 1.46 s. It now begins at 27%, and is full at 45% as before. No run has measured that change.
+
 A post without a warm-up still stalls once, for 10 s, when a full load meets it on half a core: it admits 4.5 s of load before the first `unknown` result.
 A window that starts closed would prevent that, but would refuse the first load of every small cluster on a busy machine.

@@ -9,14 +9,14 @@ package org.trackpicture.server.runtime;
 final class ProcessorPressure {
   static final double MAX_SLOWDOWN = 5;
 
-  /** Collections and wake-ups take up to this share on a machine with free processors. */
-  private static final double MAX_USUAL_DENIED_SHARE = 0.15;
+  /** A post keeps up when a host withholds this share, and a slowdown would only add latency. */
+  private static final double MAX_USUAL_DENIED_SHARE = 0.27;
 
   private static final double DENIED_SHARE_AT_MAX_SLOWDOWN = 0.45;
   private static final double AVERAGING_NANOS = 1e9;
 
   /** One pause, however long, is no pressure. */
-  private static final double MAX_SAMPLE_WEIGHT = MAX_USUAL_DENIED_SHARE;
+  private static final double MAX_SAMPLE_WEIGHT = 0.15;
 
   private double deniedShare;
   private volatile double slowdown = 1;

@@ -19,7 +19,7 @@ class ProcessorPressureTest {
 
   @Test
   void usualWaitsCauseNoSlowdown() {
-    assertThat(addSamples(100, 100, 88)).isEqualTo(1);
+    assertThat(addSamples(100, 100, 75)).isEqualTo(1);
   }
 
   @Test
@@ -29,7 +29,7 @@ class ProcessorPressureTest {
 
   @Test
   void slowdownFollowsALackOfProcessorTimeAndEndsWithIt() {
-    assertThat(addSamples(50, 100, 70)).isBetween(2.9, 3.0);
+    assertThat(addSamples(50, 100, 64)).isBetween(2.9, 3.0);
     assertThat(addSamples(10, 100, 20)).isEqualTo(ProcessorPressure.MAX_SLOWDOWN);
     assertThat(addSamples(20, 100, 100)).isEqualTo(1);
   }
