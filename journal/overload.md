@@ -94,7 +94,7 @@ row on there were four posts and 10,000 reports/s, so the step to it is not one 
 - **The first window closed when any result was late.** At full size, a submission spans every owner, so one slow owner closed all windows, and nearly
   everything was refused for 8 s. It now closes when a quarter of the results are `unknown`. A window per owner inside `Ingress` would be more exact, and was
   not built. In a model of one queue, weighting fast answers threefold made the window oscillate; a weight inverse to the latency does not.
-- **A wrong belief lasted for twelve full-size runs:** that the confinement worked. `ip netns exec` mounts a new `/sys`, so no lab post saw its quota. The
+- **A wrong belief lasted for eight full-size runs:** that the confinement worked. `ip netns exec` mounts a new `/sys`, so no lab post saw its quota. The
   lab now uses `nsenter`. Without the confinement, 26 to 32% of the first 50 s failed on quiet hosts, with stalls of 2.8 to 5.3 s, and 52 to 87% on hosts that
   withheld processor time, with stalls of up to 37 s.
 
@@ -109,7 +109,7 @@ One run of `cold-start` with seed 91501, for 120 s on 32 cores, of which the hos
 | False takeovers | | 31 | 0 |
 | Slowest result | | 4.7 s | 5 s |
 
-The runs differ in length, and the build also has a cheaper codec and smaller tracks. Four fifths of the failures, and the stalls, are in the first
+The runs differ in length, and the build also has a cheaper codec and smaller tracks. Four fifths of the failed attempts are in the first
 25 s; after 72 s nothing was refused. What stands in the way:
 
 - On that host the warm-up showed only 10,500 updates, so C1 and C2 still took 0.15 of the half core in the first 18 s, and the rest ran in slow code.
