@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +16,7 @@ import org.trackpicture.lab.simulator.LoadedCluster.ResultCounts;
 import org.trackpicture.testing.ExpectedFailure;
 
 /** Clusters under load whose links are, or become, too slow for it. All times are simulated. */
+@Execution(ExecutionMode.CONCURRENT)
 class DegradedLinksTest {
   private static LoadedCluster startCluster(
       LinkClass linkClass, int postCount, int reportsPerSecond) {

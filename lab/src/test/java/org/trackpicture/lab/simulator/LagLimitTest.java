@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Affiliation;
@@ -26,6 +28,7 @@ import org.trackpicture.lab.simulator.SimulatedNetwork.Cut;
 import org.trackpicture.testing.ExpectedFailure;
 
 /** Every connected post must show a saved update within 2 s. All times are simulated. */
+@Execution(ExecutionMode.CONCURRENT)
 class LagLimitTest {
   private static long measureMaxLagMillis(
       LoadedCluster loaded, List<Machine> machines, Runnable fault) {

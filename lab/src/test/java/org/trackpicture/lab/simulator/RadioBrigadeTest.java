@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trackpicture.lab.agent.Workload;
@@ -17,6 +19,7 @@ import org.trackpicture.lab.scenario.ScheduledFault;
 import org.trackpicture.testing.ExpectedFailure;
 
 /** The partition of {@code radio-brigade} under its load, with the lab's checker. */
+@Execution(ExecutionMode.CONCURRENT)
 class RadioBrigadeTest {
   private static final int WARMUP_MILLIS = 25_000;
   private static final int PARTITION_DELAY_MILLIS = 1_000;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +16,7 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.lab.history.Limits;
 
 /** Radios that lose all fast posts at once. All times are simulated. */
+@Execution(ExecutionMode.CONCURRENT)
 class RadioPartitionTest {
   private static LoadedCluster startCluster(
       int satelliteCount, int radioCount, int trackCount, int reportsPerSecond) {

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +18,7 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
 /** The posts with the lowest ids form a site, and five satellite posts without one a quorum. */
+@Execution(ExecutionMode.CONCURRENT)
 class SiteTest {
   private static final int OUTSIDE_POST_COUNT = 5;
 

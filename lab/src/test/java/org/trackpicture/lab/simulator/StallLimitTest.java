@@ -18,6 +18,8 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
@@ -26,6 +28,7 @@ import org.trackpicture.lab.simulator.SimulatedNetwork.Cut;
 import org.trackpicture.testing.ExpectedFailure;
 
 /** Every shard must save again within 5 s of a fault. All times are simulated. */
+@Execution(ExecutionMode.CONCURRENT)
 class StallLimitTest {
   private static long measureStallMillis(LoadedCluster loaded, int ingressId, int durationMillis) {
     return StallMeter.measureMaxStallMillis(

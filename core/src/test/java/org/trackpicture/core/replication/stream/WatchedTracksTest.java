@@ -9,6 +9,8 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,7 @@ import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 
 /** A radio that carries about 3,000 states a second, and whose first load never ends. */
+@Execution(ExecutionMode.CONCURRENT)
 class WatchedTracksTest {
   private record Update(TrackState state, long savedMillis) {}
 
