@@ -56,3 +56,31 @@ its saving to a radio's console, and the slowest 1% take 1.4 s more. The p99 is 
 One machine with 32 cores cannot run 96 posts that each apply 200,000 updates a second, and the simulator's processing takes no time.
 Does the worst of 96 posts stay within 2 s at 200,000 and at 300,000 reports/s? What ends first, the protocol thread or a link, and what
 happens beyond that, at 400,000?
+
+## `division` at 200,000 reports/s, before this round's changes
+
+96 posts on separate virtual machines, with 4 cores per satellite post and 2 per radio, which each post shares with its agent and its link emulator.
+Seed 1, 80 s after the warm-up, one run per build, with clocks within 76 ms. Both runs failed. "Before" is `38785be3`; "owners send" adds the first version of
+[that change](owner-sends-entries.md) and drops the rule below.
+
+| Each cell: median / 90% / worst post | Floor | Before | Owners send |
+| --- | --- | --- | --- |
+| Submit to saved at a fast owner, p99, s | 0.3 | 0.95 / 1.17 / 2.9 | 0.78 / 1.46 / 1.8 |
+| Saved to shown at fast posts, p99, s | 0.3 | 1.06 / 4.5 / 150 | 0.94 / 12.3 / 36 |
+| Submit to shown at fast posts, p99, s | 0.9 | 23 / 24 / 150 | 1.94 / 12.4 / 36 |
+| Saved to shown at radios, watched tracks, p99, s | 0.475 | 2.1 / 12.3 / 52 | 1.68 / 4.8 / 21 |
+| The start's backlog ends, s | | 44 / 52 / 57 | 37 / 55 / 59 |
+| Shards that lost their owner save again, s | | 2.17 / 2.47 / 2.47 | 2.27 / 2.67 / 2.67 |
+| Violations | | 12,814 | 13 stalls |
+| Protocol thread computes; waits for a processor, at the median post, % | | 69; 13 | 52; 11 |
+| Uplink; downlink; the log's syncs, at the median post, % | | 80; 71; 15 | 71; 71; 13 |
+
+**The machines were busy.** The median post took 2.0 cores: 0.65 for the track history, 0.59 for the protocol, 0.33 for the collector and 0.18 for fan-out.
+Repairs took 2.0 of its 8 Mbit/s, which they give up as the load rises.
+
+**The last posts were those that fell behind in the first load,** when 20,000 tracks a second are new and the code is not yet compiled. They then caught up at only
+1.6 times the load. The host withheld 32 to 46% of the processor time of the very last ones. In the first run, two of those took their lag for a narrow link and changed to
+71 compacted streams, which cost them more than the logs. They fell behind by a second each second, stalled their shards for up to 106 s, and never converged.
+
+**The cluster could not be bootstrapped with its radios running.** Each blank radio filled its uplink with sessions to 95 posts, and so never sent its answer, for which
+`admin bootstrap` waits. The radios were started afterwards.
