@@ -84,10 +84,6 @@ public final class PlacementPolicy {
   private record Choice(int postId, int violations, double costMillis) {
     static final Comparator<Choice> ORDER =
         Comparator.comparingInt(Choice::violations).thenComparingDouble(Choice::costMillis);
-
-    Choice addCost(double extraMillis) {
-      return new Choice(postId, violations, costMillis + extraMillis);
-    }
   }
 
   private final ClusterState state;
@@ -230,7 +226,11 @@ public final class PlacementPolicy {
     hasMovedRole |= relayIds[radioId] != presentId;
   }
 
-  /** A backup receives and decodes the radio's whole stream, so it has a relay's price. */
+  /**
+   * A backup receives the radio's whole stream, so it has a relay's price. Each choice shifts the
+   * later ones, so small differences of delay and load, on which the radios can disagree, do not
+   * count.
+   */
   private void placeBackup(int radioId, int[] backupCounts) {
     List<Integer> ranking = new ArrayList<>(relayRankings.getOrDefault(radioId, List.of()));
     if (ranking.size() < 2) {
@@ -239,10 +239,15 @@ public final class PlacementPolicy {
     Integer backupId =
         ranking.stream()
             .skip(1)
+            .sorted()
             .map(
                 id ->
-                    rateRelay(radioId, id, true)
-                        .addCost(RELAYED_RADIO_PRICE_MILLIS * backupCounts[id]))
+                    new Choice(
+                        id,
+                        rateRelay(radioId, id, true).violations(),
+                        2 * DISPLACEMENT_PRICE_MILLIS * getDelayClass(id)
+                            + RELAYED_RADIO_PRICE_MILLIS
+                                * (load.getRelayedRadioCount(id) + backupCounts[id])))
             .min(Choice.ORDER)
             .orElseThrow()
             .postId();
@@ -513,7 +518,11 @@ public final class PlacementPolicy {
   private int getStandbyPriority(int ownerId) {
     return (ownerId == NO_POST || posts.get(ownerId).radio())
         ? Integer.MAX_VALUE
-        : (posts.get(ownerId).delayMillis() - minDelayMillis) / DELAY_CLASS_MILLIS;
+        : getDelayClass(ownerId);
+  }
+
+  private int getDelayClass(int postId) {
+    return (posts.get(postId).delayMillis() - minDelayMillis) / DELAY_CLASS_MILLIS;
   }
 
   /** Returns the shards by rank, and the busiest first within a rank. */

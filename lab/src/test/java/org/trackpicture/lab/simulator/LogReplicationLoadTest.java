@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,16 +65,18 @@ class LogReplicationLoadTest {
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})
   void cutPathKeepsEveryPostWithinTwoSeconds(boolean isOneWay, boolean isWithinPair) {
     LoadedCluster loaded = startCluster(LinkClass.SATELLITE);
-    int peerId =
-        IntStream.range(1, POST_COUNT)
+    List<Integer> endIds =
+        IntStream.range(0, POST_COUNT)
+            .boxed()
+            .flatMap(
+                firstId ->
+                    IntStream.range(firstId + 1, POST_COUNT)
+                        .mapToObj(secondId -> List.of(firstId, secondId)))
             .filter(
-                postId ->
+                ids ->
                     isWithinPair
                         == loaded.getGrants().stream()
-                            .anyMatch(
-                                grant ->
-                                    Set.of(grant.owner().postId(), grant.standby().postId())
-                                        .equals(Set.of(0, postId))))
+                            .anyMatch(grant -> ids.containsAll(grant.getMemberIds().subList(0, 2))))
             .findFirst()
             .orElseThrow();
     loaded.startWindow(7_000);
@@ -83,8 +84,8 @@ class LogReplicationLoadTest {
 
     loaded.cluster.network.addCut(
         isOneWay
-            ? SimulatedNetwork.Cut.oneWay(peerId, 0)
-            : SimulatedNetwork.Cut.createBetween(peerId, 0));
+            ? SimulatedNetwork.Cut.oneWay(endIds.get(1), endIds.get(0))
+            : SimulatedNetwork.Cut.createBetween(endIds.get(1), endIds.get(0)));
     loaded.runForMillis(9_000);
 
     assertShownWithinTwoSeconds(loaded);
