@@ -72,6 +72,8 @@ An independent test on real processes then found seven wrong answers, which `Fed
 - A second test showed that the inherited amendment could not be withdrawn, because a clearing alone counted as a retraction. A clearing is now a statement,
   and a revocation clears what was inherited. A clearing during an outage must reach the exporter before the alias's retraction has dropped it.
 - A cluster's own emergency did not reach a third cluster that lacked the track while a federate moved it. That position now crosses once.
+- A separated primary returns to its own position without a later time, so the federate kept the alias's position, 5.5 km off, and lost a stale mark (2 of 630 tracks
+  in a record). The importer now dates that position one time unit later, and extends the mark over it.
 
 ## Measurements
 

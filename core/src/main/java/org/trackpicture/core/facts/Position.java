@@ -35,7 +35,7 @@ public record Position(
   }
 
   /** Returns this position, dated no earlier than {@code minTime}. */
-  Position withMinTime(long minTime) {
+  public Position withMinTime(long minTime) {
     return minTime <= observation.time()
         ? this
         : withObservation(observation.withTime(minTime), quality);

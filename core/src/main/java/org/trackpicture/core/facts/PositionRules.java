@@ -120,7 +120,9 @@ final class PositionRules {
         || (isTrackNumber && followsWithdrawal(held, report))) {
       return new Verdict(Outcome.STARTS_TRACK, position);
     }
-    if (report.quality().isUndated() && undatedObservations.isCopyOrEarlier(report, held)) {
+    if (report.quality().isUndated()
+        && !isJudgedByFederate(attributes, report)
+        && undatedObservations.isCopyOrEarlier(report, held)) {
       return Verdict.DISCARDS;
     }
     if (held.dropped()) {

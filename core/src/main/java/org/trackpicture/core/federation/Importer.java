@@ -314,6 +314,17 @@ final class Importer {
       position =
           position.withObservation(position.observation(), position.quality().withNewTrack());
     }
+    // After a separation, the federate's track returns to its own position at an unchanged time.
+    if (position != null
+        && position.quality().isUndated()
+        && state != null
+        && state.attributes().source().equals(source)
+        && state.observation().time() == position.observation().time()
+        && !state.observation().equals(position.observation())) {
+      position = position.withMinTime(position.observation().time() + 1);
+      entry.position = position;
+      entry.needsFacts = true;
+    }
     boolean isFirst = entry.submittedAtMillis == 0;
     boolean needsFacts =
         entry.needsFacts

@@ -121,6 +121,16 @@ record Statement(
         reportMillis = Math.max(reportMillis, event.untilMillis() + 1);
       }
     }
+    // A separated alias can have moved the position's time past the mark.
+    for (Event event : decisions.events()) {
+      if (isWithdrawn
+          && event.key().type() == Event.Type.STALE_MARK
+          && event.untilMillis() < reportMillis) {
+        facts =
+            facts.joinFacts(
+                TrackFacts.NONE.withEvents(List.of(event.withUntil(reportMillis, false))));
+      }
+    }
     if (!isSupported) {
       return joinDrop(facts, new Drop(scope, false, timeMillis, dropOrigin));
     }

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Federate;
@@ -39,6 +41,7 @@ import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteWriter;
 
 /** Two federated clusters on satellite links. */
+@Execution(ExecutionMode.CONCURRENT)
 class FederationTest {
   private static final Description FRIEND = FederatedWorkload.createFriend();
 
@@ -344,6 +347,28 @@ class FederationTest {
     federateClusters(bravo, charlie, TrackFilter.ALL, Federate.Quota.DEFAULT);
 
     waitUntil(() -> isShown(charlie, "ANDROID-7") && getAttributes(charlie, "ANDROID-7").isAlert());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void separatedPrimaryReturnsToItsOwnPositionAtTheFederate(boolean isWithdrawn) {
+    connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
+    keepOnlyOrderInvariant();
+    submitPosition("p", 0, Quality.NONE);
+    submitPosition("q", 0.05, Quality.NONE);
+    if (isWithdrawn) submitRequest(alpha, workload.createWithdrawal("p", false));
+    submitRequest(alpha, new Request.Merge("q", 0, createOrigin(), 0, "p"));
+    scheduler.runForMillis(20_000);
+    submitPosition("q", 0.05, Quality.NONE);
+    waitUntil(
+        () ->
+            getLatitude(bravo, "alpha:p") == 0.05
+                && !getAttributes(bravo, "alpha:p").isWithdrawn());
+    submitRequest(alpha, new Request.Merge("q", 0, createOrigin(), 0, ""));
+    scheduler.runForMillis(15_000);
+
+    assertThat(getLatitude(bravo, "alpha:p")).isZero();
+    assertThat(getAttributes(bravo, "alpha:p").isWithdrawn()).isEqualTo(isWithdrawn);
   }
 
   private void assertAffiliationInBothClusters(String trackId, Affiliation expected) {
