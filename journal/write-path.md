@@ -34,6 +34,11 @@ Single runs of `OwnerBenchmark 60000 200000 8 0` on a shared machine. Each row a
 
 The first row's four changes were measured only together. The profiles put 1.1 µs on the encoding of own requests.
 
+On a quiet machine, three alternating runs gave the owner 3.30, 3.44 and 3.65 µs at `5296f289`, and 2.39, 2.52 and 2.53 µs at `fe81bf82`, which is about 400,000
+reports/s without sockets. It allocated 1,218 bytes instead of 2,205, and its live heap fell by 37%. That commit has other changes too: the owner now sends
+to the followers, and the standbys differ. The four other posts together took 4.2 µs instead of 3.8, allocated 2,220 bytes instead of 1,737, and held 31% less.
+So the allocation per update has not halved. In the same runs, the worst post of `brigade` had 522 to 566 MiB resident instead of 652 to 703.
+
 **Several sources.** Once a second source reported a track, every report took a join, two views and a comparison with the standbys' facts. With three
 receivers for each of 10,000 aircraft, the sequencer alone took 12.6 µs and 7.2 KB per report at `5296f289`. A report that repeats its source's description
 now becomes a move or a restatement at once, unless some source's claims lapse or return at its time. That takes 3.8 µs and 0.9 KB, most of it cache misses in
