@@ -14,3 +14,18 @@ but leaves the unknown ones. Repairs from idle capacity did not help, because th
 
 **Test.** `OverloadTest.fallOfAFullUplinkLeavesNoResultUnknown` and
 `DegradedLinksTest.overloadedSlowLinkAcceptsOrRefusesNearlyEveryReport` are expected failures.
+
+## Straight to the owner
+
+A post whose link falls now [gives up its home shards](bug-link-rate-fall.md#giving-up-every-role), so more of its reports took those three round trips.
+Where they leave no time for a retransmission, it now bypasses its relay: for its home shards, and for all if it has at most six peers.
+These are four geostationary posts, 30 s after the fall, with consecutive seeds from 1. The builds differ in other changes too.
+
+| Requests go | Accepted at 4,000 reports/s | `unknown` at 10,000 reports/s, with 2% loss |
+| --- | --- | --- |
+| Through the relay | Not measured | 13, 27, 7, 17% |
+| Directly for the home shards, and refusals come 300 ms earlier | 90, 90, 100% | 23, 10, 7, 20% |
+| The same, with repairs on the degraded uplink (not kept) | 93, 95, 96% | Not measured |
+| Directly for all shards (the product) | 99, 99, 100% | 2, 18, 1, 11% |
+
+Under that overload, two seeds are worse than the 5 to 9% from before replica groups. Their cause was not traced.

@@ -40,6 +40,9 @@ final class Admission {
   /** Covers the batching on three hops. The wait for the link has already passed at the ingress. */
   private static final long QUEUEING_MARGIN_MILLIS = 200;
 
+  /** The further time in the queues of a link that has degraded. */
+  private static final long DEGRADED_MARGIN_MILLIS = 300;
+
   /** To the owner and to the standby, and three for a queue and the retransmission of its loss. */
   private static final int CONGESTED_ROUND_TRIP_COUNT = 5;
 
@@ -99,7 +102,10 @@ final class Admission {
    */
   boolean shouldRefuse(int targetId, long blockedMillis, long remainingMillis) {
     long roundTripMillis = targetId == localId ? 0 : links.getRoundTripMillis(targetId);
-    long usableMillis = remainingMillis - QUEUEING_MARGIN_MILLIS;
+    long usableMillis =
+        remainingMillis
+            - QUEUEING_MARGIN_MILLIS
+            - (view.isDegraded(localId) ? DEGRADED_MARGIN_MILLIS : 0);
     if (creditBits <= 0 || isSlowPath(targetId)) {
       return blockedMillis > MAX_BLOCKED_MILLIS
           || usableMillis < PROXY_ROUND_TRIP_COUNT * roundTripMillis;

@@ -20,6 +20,9 @@ import org.trackpicture.core.track.Request;
 final class Router {
   private static final long HINT_TIMEOUT_MILLIS = 3_000;
 
+  /** Four times the headers of the requests to one owner, so that all take a quarter of a link. */
+  private static final int KBPS_PER_OWNER = 32;
+
   /** A radio itself explains a shorter round trip, so such a relay is no detour. */
   private static final long MIN_DETOUR_ROUND_TRIP_MILLIS = 300;
 
@@ -94,16 +97,32 @@ final class Router {
 
   private @Nullable Route selectRoute(int shard, boolean allowsProxy) {
     Grant grant = getExpectedGrant(shard);
-    int relayId = allowsProxy && grant != null ? selectRelay(grant) : -1;
+    boolean bypassesRelay = grant != null && bypassesRelay(shard);
+    int relayId = allowsProxy && grant != null && !bypassesRelay ? selectRelay(grant) : -1;
     if (relayId >= 0) {
       Incarnation relay = new Incarnation(relayId, localPost.getIncarnationNumber(relayId));
       if (isAlive(relay)) {
         return new Route(relay, true, false);
       }
     }
-    return grant != null && isAlive(grant.owner()) && !view.requiresRelayTo(grant.owner().postId())
+    return grant != null
+            && isAlive(grant.owner())
+            && (bypassesRelay || !view.requiresRelayTo(grant.owner().postId()))
         ? new Route(grant.owner(), false, grant.reason() != Grant.Reason.HANDOFF)
         : null;
+  }
+
+  /**
+   * Three round trips between geostationary posts leave no time for a retransmission. Sessions with
+   * many owners would fill a slow link, so then only the home shards go directly.
+   */
+  private boolean bypassesRelay(int shard) {
+    int localId = localPost.getPostId();
+    return view.isDegraded(localId)
+        && view.getRelayId(localId) >= 0
+        && links.getRoundTripMillis(view.getRelayId(localId)) > Ingress.TIMEOUT_MILLIS / 4
+        && (localPost.getPeerIds().size() * KBPS_PER_OWNER <= links.getMeasuredKbps()
+            || settings.shardMap().isHomeShard(shard, view.getRoster().getPost(localId).name()));
   }
 
   /**

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -131,12 +131,14 @@ class DegradedLinksTest {
   void pictureFlowsAgainWithoutTheBacklogOfTheRateDrop(int standbyCount) {
     LoadedCluster loaded = startCluster(LinkClass.LONG_SATELLITE, 8, 6_000, standbyCount);
     Machine degraded = loaded.cluster.getMachine(2);
-    List<Grant> keptGrants =
-        loaded.getGrants().stream().filter(grant -> !isMember(grant, degraded)).toList();
     loaded.startWindow(10_000);
 
     degraded.setLinkClass(LinkClass.LONG_SATELLITE_AT_256_KBPS);
-    loaded.runForMillis(9_000);
+    // A vote takes longer than this, so a grant of this second was planned before the fall.
+    loaded.runForMillis(1_000);
+    List<Grant> keptGrants =
+        loaded.getGrants().stream().filter(grant -> !isMember(grant, degraded)).toList();
+    loaded.runForMillis(8_000);
     long startUnknownCount = loaded.getResultCounts(degraded).unknownCount;
     long startTotalCount = loaded.getResultCounts(degraded).getTotalCount();
     loaded.runForMillis(8_000);
