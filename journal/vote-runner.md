@@ -41,6 +41,6 @@ datagram between geostationary posts meets that. Owner and standby then took the
 
 ## What stands in the way of less code
 
-The two packages are about 450 lines smaller, and core about 600, against an aim of 1,400. About a third of what remains is imports, fields and constructors,
+The two packages have 8,560 lines in place of 9,140, and these changes took about 600 from core, against an aim of 1,400. About a third of what remains is imports, fields and constructors,
 which [a shared context](core-structure.md) would shorten and was rejected for a reason. Each remaining rule of `PartnerMonitor`, `Placement` and
-`RequestQueue` was added for a stall that a test still covers. Six of those tests are within half a second of their bound, and flip with any change of placement.
+`RequestQueue` was added for a stall that a test still covers. Five of those tests have missed their bound by under half a second after unrelated changes.
