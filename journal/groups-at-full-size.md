@@ -9,8 +9,13 @@ time go? Each row is one run of 24 posts.
 | `area-jamming` | `5296f289`, 1, 300 s | 0 | Stall 3.6 s; healthy p95 1.38 s, p99 2.18 s; 0.03% failed | None |
 | `chaos` | `df096d4e`, 90319, 170 s | 0 | Saved-to-shown p99 0.67 s at fast posts, 5.96 s at radios | The radios (4 s) |
 | `gray-failures` | `df096d4e`, 1, 300 s | 3,679 | Stall 6.5 s; 0.21% failed; fast saved-to-shown p99 1.40 s | Two stalls, and 3,677 missing results |
+| `double-loss` | `221baa6c`, 1, 170 s | 0 | Stall 3.9 s; fast p95 1.63 s, p99 2.57 s; 0.22% failed; no false takeover | p95 and failures |
+| `radio-brigade` | `221baa6c`, 1, 130 s | 6 | In the partition, p99 1.52 s and 0.006% failed; outside it, p99 3.57 s at fast posts and 20 s at radios | Six stalls of 5.1 to 7.9 s, all [at the return](bug-radio-majority-stalls.md); both p99s outside the partition |
 
-The host withheld 7% of the processor time during `gray-failures`, whose 18 faults were 17 s apart in place of 45 s. The analysis of `double-loss` ran
+A shorter load has the same faults closer together, so the two runs of `double-loss` cannot be compared directly. The radios' p99, which has no target there,
+was 27 s in the first and 48 s in the second, in which one post was in the groups of 86% of the reports. Neither figure was traced. `degraded-links` and `mass-takeover` were not run.
+
+The host withheld 4% of the processor time in the last two runs, and 7% during `gray-failures`, whose 18 faults were 17 s apart in place of 45 s. The analysis of `double-loss` ran
 for 34 s at low priority beside the warm-up of `area-jamming`.
 
 ## Causes

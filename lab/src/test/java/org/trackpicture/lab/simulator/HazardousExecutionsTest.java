@@ -114,12 +114,25 @@ final class HazardousExecutionsTest {
     Submission submission = script.workload.submitReport(script.others.get(0), script.trackId);
     script.runUntil("the standby saves", () -> script.getShownVersion(script.standby) > 0);
     script.owner.crashProcess();
-    script.standby.disk.setStalled(true);
+    script.isolateMachines(script.others.get(0));
 
     assertThat(script.awaitResult(submission)).isInstanceOf(Result.Unknown.class);
 
     script.healAndConverge();
     assertThat(script.getShownVersion(script.others.get(0))).isPositive();
+  }
+
+  @Test
+  void savedReportGetsItsResultBeforeTheNextEpochSaves() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    Submission submission = script.workload.submitReport(script.others.get(0), script.trackId);
+    script.runUntil("the standby saves", () -> script.getShownVersion(script.standby) > 0);
+    script.owner.crashProcess();
+    script.standby.disk.setStalled(true);
+
+    assertThat(script.awaitResult(submission))
+        .isInstanceOfSatisfying(
+            Result.Saved.class, saved -> assertThat(saved.epoch()).isEqualTo(script.initialEpoch));
   }
 
   @Test
