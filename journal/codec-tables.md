@@ -92,7 +92,7 @@ Not built:
 | The backup stores frames, and decodes from a checkpoint when it is needed | A checkpoint has 4.9 MB. One every 30 s is 1.3 Mbit/s, and the replay would stall the radio for up to 1.2 s. By estimate, encoding and sending it takes as long as the decoding that it saves. |
 | The backup decodes every frame | Kept, at half of the cost |
 
-A mirror's start fell from 6.4 to 4.9 MB, through the smaller variables and Deflate.
+A mirror's start fell from 6.4 to 4.9 MB, through the smaller variables and Deflate. Its output depends on the native library, which `core` must not use, so `ByteCoder` replaced it. On the models of two tests, that leaves 56% of the bytes and Deflate 48%; the whole start was not measured again.
 
 In the simulator, a relay among 8 satellite posts was killed 66 s into the brigade load (seed 3, one run each). The radio's longest saved-to-shown time was
 5.6 s at `1c7319c1` and 3.8 s at `02ddb8b9`, which also has the previews and other changes. **That misses 3.5 s.** The run has no time series, so the

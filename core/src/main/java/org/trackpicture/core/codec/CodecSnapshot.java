@@ -4,16 +4,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.zip.DataFormatException;
-import java.util.zip.Deflater;
-import java.util.zip.Inflater;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * The whole state of an encoder between two frames, in parts that each take about a millisecond:
@@ -53,7 +49,8 @@ public final class CodecSnapshot {
         }
         return null;
       }
-      models.writeRemainingBytes(inflateBytes(reader.readBytes()));
+      int length = Math.min(reader.readUnsignedInt(), MODEL_BYTES_PER_PART);
+      models.writeRemainingBytes(ByteCoder.decodeBytes(reader.readBytes(), length));
       if (!reader.readBoolean()) {
         return null;
       }
@@ -90,34 +87,13 @@ public final class CodecSnapshot {
     } else {
       int startOffset = modelOffset;
       modelOffset = Math.min(models.length, modelOffset + MODEL_BYTES_PER_PART);
-      writer.writeBytes(deflateModels(startOffset)).writeBoolean(isComplete());
+      byte[] part = Arrays.copyOfRange(models, startOffset, modelOffset);
+      writer
+          .writeUnsigned(part.length)
+          .writeBytes(ByteCoder.encodeBytes(part))
+          .writeBoolean(isComplete());
     }
     return writer.toByteArray();
-  }
-
-  /** Many variables are 0, and the exponents of the others are alike. */
-  private byte[] deflateModels(int startOffset) {
-    Deflater deflater = new Deflater(Deflater.BEST_SPEED);
-    deflater.setInput(models, startOffset, modelOffset - startOffset);
-    deflater.finish();
-    byte[] output = new byte[2 * MODEL_BYTES_PER_PART];
-    int length = deflater.deflate(output);
-    deflater.end();
-    return Arrays.copyOf(output, length);
-  }
-
-  private static byte[] inflateBytes(byte[] input) {
-    Inflater inflater = new Inflater();
-    try {
-      inflater.setInput(input);
-      byte[] output = new byte[MODEL_BYTES_PER_PART];
-      return Arrays.copyOf(output, inflater.inflate(output));
-    } catch (DataFormatException exception) {
-      throw new MalformedDataException(
-          "a part of the models is damaged: " + exception.getMessage());
-    } finally {
-      inflater.end();
-    }
   }
 
   /** Writes a frame, and for each slot the index of its state there or an index beyond them all. */
