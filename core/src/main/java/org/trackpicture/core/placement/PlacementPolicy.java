@@ -239,7 +239,7 @@ public final class PlacementPolicy {
     Integer backupId =
         ranking.stream()
             .skip(1)
-            .sorted()
+            .sorted(Comparator.reverseOrder())
             .map(
                 id ->
                     new Choice(
