@@ -42,9 +42,9 @@ final class DatagramComposer {
   /** From this round trip, retransmissions to a radio can put its picture over 2 s behind. */
   private static final int MIN_LONG_ROUND_TRIP_MILLIS = 500;
 
-  /** Takes up to an eighth of 256 kbit/s, and restores two segments within such a round trip. */
+  /** Takes up to a fifth of 256 kbit/s, and restores three segments within such a round trip. */
   private static final RepairEncoder.Timing LONG_PATH_TIMING =
-      new RepairEncoder.Timing(250, 300, 900);
+      new RepairEncoder.Timing(180, 210, 900);
 
   /** Exceeds the interval of the frames of an idle stream. */
   private static final int PICTURE_TIMEOUT_MILLIS = 1_000;

@@ -59,6 +59,10 @@ final class RateEstimator {
   private static final int SAMPLE_COUNT = 12;
   private static final int MIN_DEGRADED_SAMPLE_COUNT = 5;
   private static final double DRAIN_FRACTION = 0.85;
+
+  /** A relay fills most of a radio that has no queue. */
+  private static final double FULL_RADIO_FRACTION = 0.95;
+
   private static final double GROWTH_PER_CUBIC_SECOND = 0.002;
 
   /** Feedback takes seconds, so a degraded link passes its measured rate slowly. */
@@ -165,7 +169,7 @@ final class RateEstimator {
         && !isSevere
         && rateKbps == configuredKbps
         && constantDelayMillis == queueMillis
-        && queueBits / queueMillis < DRAIN_FRACTION * rateKbps) {
+        && queueBits / queueMillis < (configuredKbps < AccessLink.SLOW_KBPS ? FULL_RADIO_FRACTION : DRAIN_FRACTION) * rateKbps) {
       return constantDelayMillis >= CONSTANT_DELAY_EVIDENCE_MILLIS;
     }
     if (summary.hasQueue

@@ -55,9 +55,8 @@ class PreviewTest {
 
   private void assertRadioIsCurrent() {
     // So slow a link needs many seconds for the backlog of a fault.
-    long startMillis = loaded.cluster.scheduler.getMillis();
     assertThat(loaded.cluster.scheduler.runUntil(() -> LoadedCluster.getStatus(radio).picture().lagMillis() < 1_500, 500, 30_000))
-        .as("the lag falls below 1.5 s").isTrue();System.out.println("DBG waited "+(loaded.cluster.scheduler.getMillis()-startMillis));
+        .as("the lag falls below 1.5 s").isTrue();
     loaded.startWindow(3_000);
     loaded.runForMillis(6_000);
     assertThat(loaded.lagMeter.getLagMillis(radio).getTotalCount()).isGreaterThan(1_000);

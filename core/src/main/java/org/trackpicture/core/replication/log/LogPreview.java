@@ -19,6 +19,9 @@ public final class LogPreview {
   /** A shorter lead is not worth decoding the entries twice. */
   private static final int MIN_LEAD_MILLIS = 150;
 
+  /** With a longer one, the wait for releases would keep a radio's stated lag above 2 s. */
+  private static final int MAX_LEAD_MILLIS = 450;
+
   /** Covers the usual jitter of a commit. Releases stop waiting for a shard that takes longer. */
   private static final int COMMIT_MARGIN_MILLIS = 70;
 
@@ -88,7 +91,7 @@ public final class LogPreview {
     }
     Grant grant = isEnabled ? view.getGrant(shard) : null;
     int leadMillis = getLeadMillis(grant);
-    if (grant != null && leadMillis >= MIN_LEAD_MILLIS) {
+    if (grant != null && leadMillis >= MIN_LEAD_MILLIS && leadMillis <= MAX_LEAD_MILLIS) {
       // An owner has its own entries one hop earlier than those of other posts.
       boolean isOwner = grant.owner().postId() == view.getLocalPostId();
       if (isOwner || log.getStore().getAddedByteCount() != addedByteCount) {

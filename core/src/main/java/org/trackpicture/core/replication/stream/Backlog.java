@@ -136,6 +136,10 @@ final class Backlog {
   private final Group[] groups =
       IntStream.range(0, 2 * Priority.ALL.size()).mapToObj(Group::new).toArray(Group[]::new);
   private final double[] sharesByPriority = new double[Priority.ALL.size()];
+
+  /** The part of the narrow share that creations take, which no longer deadline would reduce. */
+  private double narrowQueueShare;
+
   private BitSet distantShards = new BitSet();
   private @Nullable ReplicaEntry[] entriesBySlot = {};
 
@@ -317,7 +321,7 @@ final class Backlog {
         watchedShare += share;
         if (watchedShare < RESERVED_WATCHED_SHARE
             && group.getAgeMillis(group.savedSlots, nowMillis)
-                >= getWatchedDeadlineMillis(watchedShare)) {
+                >= getWatchedDeadlineMillis(watchedShare - narrowQueueShare)) {
           return group;
         }
       }
@@ -348,10 +352,12 @@ final class Backlog {
     Group served = selection.group();
     (selection.isSweep() ? served.sweepEstimate : served.queueEstimate)
         .addFrame(byteCount, stateCount);
+    double weight = Math.min(1, byteCount / SHARE_WINDOW_BYTES);
     for (int ordinal = 0; ordinal < sharesByPriority.length; ordinal++) {
       sharesByPriority[ordinal] +=
-          ((ordinal == served.priority.ordinal() ? 1 : 0) - sharesByPriority[ordinal])
-              * Math.min(1, byteCount / SHARE_WINDOW_BYTES);
+          ((ordinal == served.priority.ordinal() ? 1 : 0) - sharesByPriority[ordinal]) * weight;
     }
+    boolean isNarrowQueue = served.priority == Priority.NARROW && !selection.isSweep();
+    narrowQueueShare += ((isNarrowQueue ? 1 : 0) - narrowQueueShare) * weight;
   }
 }
