@@ -76,7 +76,8 @@ The next figures include the later codec.
 `field-no-accuracy` has a load of 1.15 and no holding: 2.88 s against 3.17 s before, and 0.74 s for watched tracks.
 
 A sweep's longest wait is about 2.5 times an interruption, because the first pass also carries what arrives meanwhile. After a pause of 2 s and a takeover under `field`,
-holding by age lowers the longest lag from 5.25 to 4.37 s. It applies from an age of 3 s, and only if the link carries the lasting load.
+holding by age lowers the longest lag from 5.25 to 4.37 s. It applies from an age of 3 s, and only if the link carries the lasting load. It is
+`experiments/hold-after-a-fault.patch`, because it came too late for the simulator tests to run with it.
 
 `busyRadioLosesDatagrams` failed again with 2.19 s on one seed: repairs that were owed from the first load filled the link, so the rise of the delay lowered the rate. A limit on owed repairs
 alone gave 2.10 and 2.49 s on two of eight seeds. With a repair every 180 instead of 250 ms, and no reduction for a constant delay below 95% of a radio's rate, six seeds had 1.18 to 1.85 s.
@@ -117,7 +118,9 @@ The question for the runs: do previews bring `brigade` to 1.7 s with real jitter
 a third was polling that has since been reduced.
 
 `field`, 120 s, had a radio p99 of **5.8 s** and 0.94 s for watched tracks, against 3.9 s in one run of `5296f289`. Without a fault the radios had 1.1 s. Two radios lost their relay, were resumed after 1.0
-and 1.5 s by one post, and fell 9 s behind; the others peaked at 3 to 6 s. The simulator, at half the rate and without a processor limit, gives 3.9 s, and the rest is not explained. Holding by age and the
+and 1.5 s by one post, and fell 9 s behind; the others peaked at 3 to 6 s. The simulator, at half the rate and without a processor limit, gives 3.9 s, and the rest is not explained. The
 named shards came after that run.
+
+After a pause of 600 s under the load of `resync-storm`, the modelled cluster's radio converges in 17.5 s. That scenario was not run at full size.
 
 Under `double-loss`, a radio that loses its relay and its backup is 30 s behind while it seeds a new dictionary, and once 78 s.

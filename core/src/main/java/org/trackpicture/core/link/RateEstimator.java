@@ -169,7 +169,9 @@ final class RateEstimator {
         && !isSevere
         && rateKbps == configuredKbps
         && constantDelayMillis == queueMillis
-        && queueBits / queueMillis < (configuredKbps < AccessLink.SLOW_KBPS ? FULL_RADIO_FRACTION : DRAIN_FRACTION) * rateKbps) {
+        && queueBits / queueMillis
+            < (configuredKbps < AccessLink.SLOW_KBPS ? FULL_RADIO_FRACTION : DRAIN_FRACTION)
+                * rateKbps) {
       return constantDelayMillis >= CONSTANT_DELAY_EVIDENCE_MILLIS;
     }
     if (summary.hasQueue

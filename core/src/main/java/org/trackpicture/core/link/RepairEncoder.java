@@ -60,7 +60,8 @@ final class RepairEncoder {
     windowMillis = timing.windowMillis;
     trimWindow(nowMillis);
     // On a long path, the repairs that a full link had no room for would keep it full for seconds.
-    owedRepairCount = windowMillis > MAX_AGE_MILLIS ? Math.min(1, owedRepairCount) : owedRepairCount;
+    owedRepairCount =
+        windowMillis > MAX_AGE_MILLIS ? Math.min(1, owedRepairCount) : owedRepairCount;
     owedRepairCount += Math.min(1, 0.08 + 2.5 * lossFraction);
     boolean isBurst =
         window.size() >= BURST_SEGMENT_COUNT

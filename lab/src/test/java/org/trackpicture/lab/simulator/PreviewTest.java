@@ -55,8 +55,11 @@ class PreviewTest {
 
   private void assertRadioIsCurrent() {
     // So slow a link needs many seconds for the backlog of a fault.
-    assertThat(loaded.cluster.scheduler.runUntil(() -> LoadedCluster.getStatus(radio).picture().lagMillis() < 1_500, 500, 30_000))
-        .as("the lag falls below 1.5 s").isTrue();
+    assertThat(
+            loaded.cluster.scheduler.runUntil(
+                () -> LoadedCluster.getStatus(radio).picture().lagMillis() < 1_500, 500, 30_000))
+        .as("the lag falls below 1.5 s")
+        .isTrue();
     loaded.startWindow(3_000);
     loaded.runForMillis(6_000);
     assertThat(loaded.lagMeter.getLagMillis(radio).getTotalCount()).isGreaterThan(1_000);

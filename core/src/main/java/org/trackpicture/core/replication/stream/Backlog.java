@@ -41,10 +41,6 @@ final class Backlog {
   private static final long MIN_PASS_MILLIS = 1_400;
   private static final int MAX_PASSES_PER_AGE = 4;
 
-  // Holding would delay the end of a short backlog, so it starts gradually from this age.
-  private static final long MIN_HOLDING_AGE_MILLIS = 3_000;
-  private static final int HOLD_GROWTH = 3;
-
   /** Bulk tracks count as at most this old, so they get what the others leave at this delay. */
   private static final long MAX_BULK_AGE_MILLIS = 600;
 
@@ -147,9 +143,6 @@ final class Backlog {
    * Every change then waits equally long, which takes the fewest bits, in one sweep per priority.
    */
   boolean isOverloaded;
-
-  /** A backlog is then that of a fault, whose longest wait a plain sweep would double. */
-  boolean isKeepingUp;
 
   /** Sets the shards whose reports are forwarded to their owner over a link with a long delay. */
   void setDistantShards(BitSet shards) {
@@ -288,12 +281,9 @@ final class Backlog {
   /** Returns the age up to which a change can wait one more pass without becoming the oldest. */
   private long getHoldMillis(Group group, long nowMillis) {
     long ageMillis = nowMillis - group.sweep.getOldestMillis();
-    long holdMillis = ageMillis - Math.max(MIN_PASS_MILLIS, ageMillis / MAX_PASSES_PER_AGE);
-    if (!isOverloaded) {
-      holdMillis =
-          isKeepingUp ? Math.min(holdMillis, HOLD_GROWTH * (ageMillis - MIN_HOLDING_AGE_MILLIS)) : 0;
-    }
-    return group.priority.getAdvanceMillis() == 0 ? Math.max(0, holdMillis) : 0;
+    return isOverloaded && group.priority.getAdvanceMillis() == 0
+        ? Math.max(0, ageMillis - Math.max(MIN_PASS_MILLIS, ageMillis / MAX_PASSES_PER_AGE))
+        : 0;
   }
 
   private @Nullable Group selectGroup(long minAgeMillis, long nowMillis) {

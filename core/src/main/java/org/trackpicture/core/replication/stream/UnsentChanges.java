@@ -56,9 +56,6 @@ final class UnsentChanges {
   private static final int LASTING_LOAD_SAMPLE_COUNT = 8;
   private static final int MIN_LOADING_TRACK_COUNT = 1_000;
 
-  /** Between this load and an overload, holding costs more bits than it saves. */
-  private static final double MAX_CARRIED_LOAD = 1.08;
-
   // A track's change of sweep costs bits, so an overload ends at a lower load than it starts.
   private static final double MIN_OVERLOAD = 1.5;
   private static final double MIN_LASTING_OVERLOAD = 1.3;
@@ -105,7 +102,6 @@ final class UnsentChanges {
     boolean isLoading = backlog.countQueuedEntries() > MIN_LOADING_TRACK_COUNT;
     lastingLoad +=
         ((isLoading ? Math.min(1, load) : load) - lastingLoad) / LASTING_LOAD_SAMPLE_COUNT;
-    backlog.isKeepingUp = !isLoading && lastingLoad < MAX_CARRIED_LOAD;
     backlog.isOverloaded =
         lastingLoad > (backlog.isOverloaded ? MIN_LASTING_OVERLOAD : MIN_OVERLOAD);
   }

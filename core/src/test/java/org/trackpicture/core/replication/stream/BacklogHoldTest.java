@@ -66,18 +66,6 @@ class BacklogHoldTest {
   }
 
   @Test
-  void backlogOfAFaultIsHeldOnlyWhileItIsLong() {
-    backlog.isOverloaded = false;
-    backlog.isKeepingUp = true;
-    addChange(Priority.ROUTINE, 100);
-    addChange(Priority.ROUTINE, 2_400);
-    ReplicaEntry oldest = addChange(Priority.ROUTINE, 5_000);
-
-    assertThat(takeFrame()).containsExactly(oldest);
-    assertThat(takeFrame()).hasSize(2);
-  }
-
-  @Test
   void catchUpHoldsNothing() {
     addChange(Priority.CATCH_UP, 100);
     addChange(Priority.CATCH_UP, 5_000);
