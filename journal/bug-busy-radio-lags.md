@@ -13,7 +13,7 @@ the cold start in `field` was not measured.
 link got no repairs. From a round trip of 0.5 s it now gets them from the idle capacity. With [the right
 rate](bug-delay-halves-radio-rate.md), the lag was 1.3 to 1.9 s with eight seeds, against 2.1
 to 3.5 s without these repairs. After later changes one seed has 2.2 s again, so the repairs do not restore every loss.
-Only fast posts send them: between radios they lengthened a takeover to 5.05 s in `DegradedLinksTest.radiosAloneCarryLoadAndTakeOver`.
+Only fast posts send them: between radios they lengthened a takeover to 5.05 s in `DegradedLinksTest.twentyFourRadiosAloneCarryLoadAndTakeOver`.
 
 [Previews](radio-previews.md) now hide a single loss on the reference links, and that entry has the newest figures.
 

@@ -117,3 +117,11 @@ because the mesh, five fast posts and the new stream each get a share. So it los
 
 **Still open.** This is no physical bound. One copy of the missed entries through the relay would do, and the downlink could be shared without a surplus.
 `RadioBrigadeTest` and `RadioBrigadeReturnTest` remain expected failures.
+
+## A takeover among 24 radios
+
+`DegradedLinksTest.twentyFourRadiosAloneCarryLoadAndTakeOver` is an expected failure: the slowest shard saves a new report after
+5,083 ms, and the bound is 5,000. Recent builds passed, or took up to 5,458 ms; no single commit was identified. One survivor takes
+three shards over one radio uplink. The slowest spends 0.9 s on suspicion, 1.4 s on the copy and 0.55 s on the vote. Its ingress
+learns the grant 0.75 s later, the retries arrive after 0.35 s, and their save takes 1.15 s. Pacing the backlog without regard to the
+link's queue gives the same 5,083 ms.
