@@ -1,8 +1,93 @@
 # Independent check of the promises
 
 A model-written client and checker, made by models that wrote none of the product and did not reuse the lab's checker. It is
-Python (standard library) and one small C library, kept outside the repository, and uses only the HTTP API, the TAK port and
+Python (standard library) and one small C library, kept outside the repository except for the patch below, and uses only the HTTP API, the TAK port and
 the commands. The promises came from the mission, the interface and `docs/`.
+
+## Version 0.4.0, after the rewrites for speed and size
+
+A model that wrote none of the product read the code of merges and federation, tried the likeliest cases on real processes, and read the rewrites as they
+arrived. The promises are those of the next two sections. A cluster and its recorder had three cores, on a machine with a load average of 20 to 140, so
+the times below include waits for a processor.
+
+### Findings
+
+| | Finding | Fixed in |
+| --- | --- | --- |
+| 27 | **A TAK marker that was dragged 33 km never moved at the federate.** After a confirmed relocation, a later amendment was refused there too. | `2e644f7c` |
+| 28 | A reused id inherited the federate's amendment `hostile`. | `2e644f7c` |
+| 29 | Two exported ids that convert to one got invented positions and times. | `2e644f7c` |
+| 30 | An import that was an alias kept a value that its source had retracted during an outage. | `2e644f7c` |
+| 31 | A merge at the exporter removed the importer's amendment in both clusters. | `2e644f7c` |
+| 32 | **An amendment or a drop just after a separation changed the former primary,** 5 times in 12. | `bc62da22` |
+| 33 | With `--id-prefix icao:`, an automatic merge removed an aircraft and its emergency from the federate. | `bc62da22` |
+| 34 | A third cluster never got the amendments of an import whose origin it federated with later. | `bc62da22` |
+| 35 | The documented renaming of a cluster failed. | `bc62da22`, in the manual |
+| 36 | An unsaved emergency of an alias stayed on the primary after a separation and its cancellation. | `bc62da22` |
+| 37 | **An own emergency did not reach a third cluster while a federate moved its track.** | `c6b6998d` |
+| 38 | After the fix of 31, neither a clearing nor a revocation ended the inherited amendment. | `c6b6998d` |
+| 39 | After a separation, the federate kept the primary at the alias's position, and without its stale mark. | `cb7b793e` |
+| 40 | After posts were upgraded one at a time, which is not the documented way from 0.3.0, a shard stayed stopped with both disks running. | [Probably](bug-two-recoveries-block-each-other.md) `6ced22ab` |
+
+Reading suggested 27 to 38, and records found 39 and 40. Findings 27 to 39 each have a script that failed before the fix and passed after it. Finding 40 showed once.
+
+### Records
+
+The main record has five fast posts with backup radios, and two radios. It now includes the outbox, and merges and separations of three sensors' ids.
+
+| Build | Faults | Reports | Decisions | Missed |
+| --- | --- | --- | --- | --- |
+| `5296f289` | Three double losses, one with wipes; a jam | 37,822 | 4,302 | 0.4% of updates were late at fast posts, and 1.4% at radios, by up to 4.0 s. |
+| `d71227cb` | Two double losses, two jams, a partition, a restart of all posts, a torn log, overlapping faults | 69,581 | 8,742 | One takeover took 5.2 s. Results took up to 7.8 s while seven posts started. |
+| `788361de` | Three double losses, two jams, a partition, an owner cut from its standbys, a torn log, overlapping faults | 63,582 | 7,339 | 12 updates were late at fast posts, by up to 3.0 s, and 1.0% at radios, by up to 5.5 s. A starting post answered 503 to 21 requests. |
+| `85042d44`, then `4333d17b` | The documented upgrade under load | 17,585 | 2,042 | Results took up to 7.4 s while seven posts started. |
+
+No record has a lost, reordered or twice-valued update. At `788361de`, every takeover took at most 4.4 s, and every post converged within 11 s.
+
+| Other check | Build | Result |
+| --- | --- | --- |
+| A triangle under load, with separations, lost gateways, a changed filter and a revocation | `5296f289`, `4333d17b` | Of 2,364 compared tracks, four differed (finding 39). None of 251 dropped tracks returned, and nothing forbidden crossed. |
+| 23 directed cases of two clusters | `a75084ef` | All pass. |
+| Directed cases of a triangle, and of merges at a cut-off post | `1da30ebe` | All pass. |
+| The same 2,667 random requests to this build and to `cb0d79a3` | `4333d17b` | Results and tracks are equal, also at a radio and after a kill of all posts. |
+
+### Reproduction scripts
+
+All 144 cases ran, and 141 pass: 55 at `186b3990`, 77 at `df42ea95`, and nine later, of which four after an adaptation. Three still miss the 2 s at `a75084ef`, and each
+is a known issue: K59 (a relay is killed, 2.4 s), K62 (a link falls to a radio's rate, 4.3 s) and K66 (a cut path, 3.9 s, against 3.1 s before the rewrites). A first run of K66
+cut a geostationary owner from both standbys by mistake. That delayed updates by up to 6.8 s, and stalled shards for up to 6.2 s.
+
+[`experiments/promise-check.patch`](../experiments/promise-check.patch) has every adaptation and every new script. Apply it with `patch -p1` to a copy of the
+directory with `cases.txt`. Then run `run`, `record/campaigns.py` with `record/checker.py`, or a script of `federation/`, as root from a checkout.
+The adaptations are those of the next two sections, and these:
+
+| Case | Adaptation |
+| --- | --- |
+| K3 | It runs `admin restore` if two old disks of three wait for it. |
+| N13 | The vessel that must expire states `valid_s`. |
+| N19 | The TAK client reads past the offer of a protocol. |
+| N28 | A 503 within the 5 s passes if it says that the body could not be parsed in time. |
+| N43 | A refusal that names gzip passes too. |
+| The checker | It infers the tombstone of an alias that a primary lists. Across an upgrade, it ignores the fields that 0.3.0 lacks. |
+
+To save processor time, most runs limited the posts to the first compiler and shared their classes. The records of `5296f289` and `788361de` used the product's JVM options.
+
+### Review of changes
+
+The changed assertions up to `8ff76286` were read, and so were most changes of votes, seals, syncs, commits and previews. None weakens a fence, a quorum or a sync. The codec's
+model, placement and most of the link layer were tested but not read.
+
+| Change | Judgement |
+| --- | --- |
+| `ResultLimitTest` replaced an expected failure with a test at 20 instead of 6,000 reports/s. | Eased. The original was restored, with its known issue. |
+| `PreviewTest` waits up to 30 s for a radio's backlog before it measures the lag. | Eased; its checks of safety are unchanged. |
+| `RestartWithoutPartnerTest` no longer expects a resumption from one disk of 0.2.0. | The old assertion contradicted a test of safety. |
+| `DegradedLinksTest` and `DegradedOwnerTest` expect a slow post to give up its home shards. | They follow a changed rule, and keep their bounds. |
+| `DegradedLinksTest` lists the grants that must stay a second later, and `HazardousExecutionsTest` has a new schedule. | As strict |
+| `SuspendedPostTest` allows 250 ms for the error of cluster time. | That is the invariant's tolerance. |
+
+Not checked: a power loss that drops unsynced writes, WebSocket clients in the record, federation over delayed links, and previews under faults on real processes. In three
+attempts, the small cluster's radio was either not busy or too far behind, and got at most six previews.
 
 ## Version 0.4.0
 
