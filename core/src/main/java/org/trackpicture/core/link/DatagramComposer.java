@@ -46,6 +46,10 @@ final class DatagramComposer {
   private static final RepairEncoder.Timing LONG_PATH_TIMING =
       new RepairEncoder.Timing(180, 210, 900);
 
+  /** Leaves more of the link to a post that is catching up after a fall of its rate. */
+  private static final RepairEncoder.Timing RATE_DROP_TIMING =
+      new RepairEncoder.Timing(250, 300, 900);
+
   /** Exceeds the interval of the frames of an idle stream. */
   private static final int PICTURE_TIMEOUT_MILLIS = 1_000;
 
@@ -108,7 +112,10 @@ final class DatagramComposer {
     } else if (isLongSlowPath() && nowMillis < pictureEndMillis) {
       boolean isLossObsolete = peer.wasFastAfter(nowMillis - RATE_DROP_RECOVERY_MILLIS);
       encoder.addSegment(
-          segment, nowMillis, isLossObsolete ? 0 : peer.path.getOutboundLoss(), LONG_PATH_TIMING);
+          segment,
+          nowMillis,
+          isLossObsolete ? 0 : peer.path.getOutboundLoss(),
+          isLossObsolete ? RATE_DROP_TIMING : LONG_PATH_TIMING);
     } else if (peer.isPathSlow()
         && !peer.detector.isLocalLazy()
         && context.lossRecovery() == LossRecovery.AUTOMATIC
