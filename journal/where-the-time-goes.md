@@ -51,6 +51,10 @@ the forwarded ones, and those that wait for the takeover.
 **Radios are last because their downlinks are full.** They compute a sixth of the time. An update takes 340 ms more than the floor from
 its saving to a radio's console, and the slowest 1% take 1.4 s more. The p99 is 2.2 times its floor at every radio alike.
 
+## The question for federation and several sensors
+
+`two-brigades` and `multi-sensor` meet their targets in the simulator, where processing takes no time. Do they at their full length and load on real processes?
+
 ## The question for 96 machines
 
 One machine with 32 cores cannot run 96 posts that each apply 200,000 updates a second, and the simulator's processing takes no time.
