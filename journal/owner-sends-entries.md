@@ -31,6 +31,9 @@ Simulated, one run each. `narrow-links` has seed 1, and 12 to 30 s after a warm-
 | The first standby takes the excess; a shorter wait before a fetch | 84 | 870 / 1971 | 82% |
 | Placement also counts the entries that an owner sends (removed; seed 2 gave 831 / 1716) | 51 | 983 / 2063 | 82% |
 
+The version that landed gave 862 / 1778 ms and 81%, and with seed 2, 819 / 1790 ms and 83%. That **misses** the p99 of 1.7 s: near posts' uplinks at their
+limit have too few repairs, so losses cost retransmissions. `brigade` at a quarter of its load is unchanged, at 697 / 1023 ms.
+
 | `field` at a quarter of its load, seed 7 | Saved-to-shown p99, ms | Submit-to-shown p99 after a restart; after a near post's loss | Largest share of one post | Role moves |
 | --- | --- | --- | --- | --- |
 | Before | 585 | 1834; 1538 | 67% | 130 |
@@ -50,3 +53,6 @@ Five near posts hold about 2.6 roles of each shard, so each must be in half of t
 - **Forwarders for all of a busy owner's excess.** The owner's further copy filled its uplink, and the loss of a forwarder gave a p99 of 3 s.
 - **Letting any shard displace a lighter one from a near post.** Roles went back and forth for 44 s as the rates were refined. Only the shards
   of distant owners and of radios do so now.
+- **A replaced first standby that waits for its successor.** If the successor does not hear it, it falls 2.5 s behind, which is an expected failure in
+  `LogReplicationLoadTest`. A wait of only 1.5 round trips gave 2.1 s. At `05893d6d`, the test passed when `LogSources.selectSources` gave a former publisher a
+  substitute at once, until its successor's first claim. That came too late for this release, and ran with only four test classes.

@@ -87,4 +87,43 @@ Repairs took 2.0 of its 8 Mbit/s, which they give up as the load rises.
 71 compacted streams, which cost them more than the logs. They fell behind by a second each second, stalled their shards for up to 106 s, and never converged.
 
 **The cluster could not be bootstrapped with its radios running.** Each blank radio filled its uplink with sessions to 95 posts, and so never sent its answer, for which
-`admin bootstrap` waits. The radios were started afterwards.
+`admin bootstrap` waits. The radios were started afterwards. No fix was aimed at this, but it did not recur in the simulator or in the next two runs, which took 39 s.
+
+## `division` at `a75084ef`
+
+The same method with 6 cores per satellite post, seed 31, 60 s after the warm-up, and clocks within 119 ms. One run each. More cores and another
+seed mean that the difference from the table above is not the code's alone. Both runs **miss** the 2 s.
+
+| Each cell: median / 90% / worst post | Floor | 200,000 reports/s | 300,000 reports/s |
+| --- | --- | --- | --- |
+| Saved to shown at fast posts, p99, s | 0.3 | 2.06 / 3.03 / 16.4 | 3.9 / 7.9 / 43.9 |
+| Submit to shown at fast posts, p99, s | 0.9 | 3.76 / 4.98 / 17.2 | 7.4 / 10.8 / 44.6 |
+| The same, p50 at the median post, s | 0.6 | 0.98 | 1.21 |
+| Saved to shown at radios, watched tracks, p99, s | 0.475 | 2.5 / 5.6 / 7.7 | 5.6 / 14.3 / 40 |
+| Longest takeover, s | | 2.42 | 3.1 |
+| Violations; failed reports | | 0; 0.63% | 32 stalls of up to 13.9 s; 4.7% |
+| Protocol thread computes; uplink is busy, at the median post, % | | 76; 78 | 72; 85 |
+| Cores at the median post: all; track history; protocol | | 1.9; 0.62; 0.57 | 2.4; 0.72; 0.69 |
+| Processor time that the host withheld, median; worst, % | | 10; 43 | 6.5; 32 |
+
+At 200,000 the worst post lost 28% of its processor time to its host, and 11 takeovers had no fault. The median post's p99 is twice that of the run before.
+At 300,000 the first load's backlog never ended, and the busiest uplink was at 98%. Some posts' lag grew by a second each second, while they fetched up to
+605 times a second and dropped entries that they should have forwarded. Neither cause was traced. All pictures converged in the end.
+
+`division-400k` was not run, since 300,000 had failed and the time on the machines was over. Refusals under congestion have only a unit test.
+
+## `corps-federated` at `a75084ef`
+
+240 posts with their agents and link emulators on 72 machines of 6 cores, for 75 s, with each gateway down for 15 s. The hosts withheld 11% of the processor time
+at the median, and 47% at worst. One run, which **failed**: 84 stalls, one slow takeover, two missing results, and ten final pictures.
+
+| | Target | Measured |
+| --- | --- | --- |
+| Submit to shown at fast posts, p99, best to worst brigade | 1.1 s | 1.8 to 15.3 s, with a p50 of 0.88 to 1.19 s |
+| Submit to shown between clusters, p99 | 3 s | 19.5 s, with a p50 of 3.2 s |
+| Takeover | 2.1 s | 1.9 to 3.0 s |
+| Gateway failover | 5 s | 15.7 s |
+
+The stalls were not traced. The ten final pictures are very probably the checker's error: each restarted gateway lacked 54 to 78 imported tracks, but its agent sees only that
+post, and so no track that leaves the exported area during the outage. All ten examples were last seen within 0.06 degrees of the area's edge. In the one cluster that
+was compared, the gateway ended with 66,558 tracks, and the other fast posts with 66,558 to 66,563.
