@@ -54,7 +54,7 @@ substitute while a partner is reached only indirectly. The other simulator tests
 (2.35 s with the present one). The cause was not traced, and no further order was tried for a pass. It is an expected failure with its bound unchanged.
 
 **A one-way cut outside a pair.** That case of `LogReplicationLoadTest` passed before [owners sent the entries](owner-sends-entries.md) and repairs changed. One satellite post is now
-2.5 s behind. The cause was not traced, and the case is an expected failure with its bound unchanged.
+2.5 s behind. `experiments/replaced-standby-source.patch` made it pass on a slightly earlier build, but the other simulations have not run with it. The case is an expected failure with its bound unchanged.
 
 **An owner without both standbys.** On seven real posts that shared three cores, a geostationary owner that was cut from both standbys, but from no other post, delayed updates by up to 6.8 s
 and stalled its shards for up to 6.2 s. That is one run with three cuts, and no test has it yet.

@@ -12,8 +12,8 @@ needs three round trips, or 3.6 of its 4.5 s, so one lost datagram exceeds its d
 **Attempts.** [The collapse of the rate estimate](bug-uplink-estimate-collapses.md) is fixed, which saves ten times as many reports
 but leaves the unknown ones. Repairs from idle capacity did not help, because the link has none.
 
-**Test.** `OverloadTest.fallOfAFullUplinkLeavesNoResultUnknown` and
-`DegradedLinksTest.overloadedSlowLinkAcceptsOrRefusesNearlyEveryReport` are expected failures.
+**Test.** `OverloadTest.fallOfAFullUplinkLeavesNoResultUnknown` is an expected failure.
+`DegradedLinksTest.overloadedSlowLinkAcceptsOrRefusesNearlyEveryReport` passes since the changes below and a later one to repairs.
 
 ## Straight to the owner
 

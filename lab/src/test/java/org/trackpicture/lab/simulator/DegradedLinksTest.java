@@ -72,7 +72,6 @@ class DegradedLinksTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "slow-link-results-unknown", message = "accepted or refused reports")
   void overloadedSlowLinkAcceptsOrRefusesNearlyEveryReport() {
     for (long seed = 1; seed <= 4; seed++) {
       LoadedCluster loaded =

@@ -9,11 +9,14 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.lab.simulator.SimulatedNetwork.Cut;
 
 /** A busy radio gets states before their commit. It must show only those that are then saved. */
+@Execution(ExecutionMode.CONCURRENT)
 class PreviewTest {
   private static final int FAST_POST_COUNT = 5;
   private static final LinkClass SLOW_RADIO = new LinkClass("slow", 48, 25, 0.02);
@@ -106,15 +109,20 @@ class PreviewTest {
     assertRadioIsCurrent();
   }
 
+  /** The sweep must reach a shard of that owner in time, so not every seed sends such a preview. */
   @Test
   void backupDoesNotReleaseThePreviewsOfAFencedOwner() {
-    startCluster(2);
+    long discardedCount = 0;
+    for (long seed : new long[] {1, 2, 4}) {
+      startCluster(seed);
 
-    fenceAnOwner(Machine::crashProcess);
+      fenceAnOwner(Machine::crashProcess);
 
-    assertThat(getCount(radio, "picture_streams_resumed")).isPositive();
-    assertThat(getCount(radio, "picture_previews_discarded")).isPositive();
-    assertRadioIsCurrent();
+      assertThat(getCount(radio, "picture_streams_resumed")).isPositive();
+      discardedCount += getCount(radio, "picture_previews_discarded");
+      assertRadioIsCurrent();
+    }
+    assertThat(discardedCount).isPositive();
   }
 
   @Test
