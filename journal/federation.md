@@ -104,4 +104,8 @@ limit of 10% there.
 `corps-federated` ran in the simulator with all 240 posts, at scale 0.02 and for 30 s, before the handover was shortened. No brigade had a violation. The failover took
 3,940 ms, and the federated p50 2,274 ms. The loss of a post sets the p99s of so short a run: 8,259 ms across clusters, and 1,537 to 1,724 ms for own tracks.
 
-Neither scenario has run at its full length and load, and `corps-federated` has not run as real processes.
+`two-brigades` then ran once as real processes at its full length and load, with seed 73103 and the separation of 10 minutes. The host withheld 12% of the processor time, and
+`multi-sensor` shared the 32 cores during the separation. There was no violation. The federated p50 was 2,282 ms, the p99 2,968 ms and the maximum 8,621 ms. The failover took
+3,651 ms and the convergence 4,625 ms. Own tracks had a p99 of 1.19 s at fast posts and 1.66 s at radios in both clusters; no run without a federate was made beside it.
+
+`corps-federated` [failed on real machines](where-the-time-goes.md).

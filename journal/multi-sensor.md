@@ -12,7 +12,7 @@
 
 ## Figures
 
-These are from the simulator, with all 24 posts and 10,000 objects; seeds 102 to 104 ran on `9d907aba`. No run of that size was made on real processes. Four real posts with 600 objects and a
+These are from the simulator, with all 24 posts and 10,000 objects; seeds 102 to 104 ran on `9d907aba`. Four real posts with 600 objects and a
 lost post had no violation.
 
 ```sh
@@ -45,6 +45,15 @@ the primary's own position. `MergeCoder` now codes them against the previous one
 | A version that only advances a merge | 546 to 683 | 88 to 109 |
 | Per update, in the first 300,000 coded states, of which 17% change a merge | 106.1 | 28.3 |
 | Per update, in the next 300,000, with 4% | 39.7 | 16.8 |
+
+## On real processes
+
+One run at full size and length, with seed 73104, shared 32 cores with `two-brigades`; the host withheld 10% of the processor time. It had 0.064% backward steps, a position
+error of 497 m against 557 m with one sensor, no aircraft with two symbols, 1.077 symbols per object and 0.049% mixed symbols. A radio's saved-to-shown p99 was 0.68 s, at 38 wire bits per update.
+
+It had **one violation**, `UNREPORTED_LAG`. The restarted post said at 238.1 s that it was 686 ms behind, and never showed version 1 of an id that had been saved at 233.3 s.
+That id became an alias, which the lab first saw at 240.0 s. If it was already merged when that post caught up, the checker is wrong; otherwise the post hid a track. This
+was not traced, and the history was not kept.
 
 ## What it found
 

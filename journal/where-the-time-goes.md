@@ -127,3 +127,24 @@ at the median, and 47% at worst. One run, which **failed**: 84 stalls, one slow 
 The stalls were not traced. The ten final pictures are very probably the checker's error: each restarted gateway lacked 54 to 78 imported tracks, but its agent sees only that
 post, and so no track that leaves the exported area during the outage. All ten examples were last seen within 0.06 degrees of the area's edge. In the one cluster that
 was compared, the gateway ended with 66,558 tracks, and the other fast posts with 66,558 to 66,563.
+
+## `brigade` after the changes, at `a75084ef`
+
+Seed 73101, 120 s, three runs that alternated with the release on one machine. Its host withheld 8.7, 1.2 and 6.7% of the processor time. The cells are the worst post's,
+in the order of the runs. Only these rows of `time.md` were kept.
+
+| ms | Floor | `85042d44` | `a75084ef` |
+| --- | --- | --- | --- |
+| Submit to saved at a fast owner, p99 | 300 | | 664, 684, 697 |
+| The same, forwarded by a fast post | 600 | | 1384, 1459, 1456 |
+| Submit to shown at fast posts, p50 | 600 | 721, 722, 721 | 756, 733, 741 |
+| The same, p99 | 900 | 1079, 1077, 1075 | 1293, 1138, 1209 |
+| Submit to shown at radios, p50 | 775 | 1268, 1270, 1266 | 1310, 1291, 1297 |
+| The same, p99 | 1075 | 2109, 2097, 2167 | 1924, 1930, 1889 |
+| The last radio's first load ends | | | 51000, 53000, 55000 |
+
+The main number is now 1.3 to 1.4 times its floor at fast posts, and 1.8 times at radios. The fast p99 follows the withheld processor time, whereas the release's does not.
+
+**What stands in the way.** A radio's downlink was still 92% busy in another run, so it has no room for repairs, and the codec gives about 1% of the 12% that they need
+([codec tables](codec-tables.md)). Processor time is spread over a flat profile of cache misses ([write path](write-path.md)). At 96 posts, the first
+load's backlog and the track history decide the tail.
