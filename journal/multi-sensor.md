@@ -52,8 +52,11 @@ One run at full size and length, with seed 73104, shared 32 cores with `two-brig
 error of 497 m against 557 m with one sensor, no aircraft with two symbols, 1.077 symbols per object and 0.049% mixed symbols. A radio's saved-to-shown p99 was 0.68 s, at 38 wire bits per update.
 
 It had **one violation**, `UNREPORTED_LAG`. The restarted post said at 238.1 s that it was 686 ms behind, and never showed version 1 of an id that had been saved at 233.3 s.
-That id became an alias, which the lab first saw at 240.0 s. If it was already merged when that post caught up, the checker is wrong; otherwise the post hid a track. This
-was not traced, and the history was not kept.
+That id became an alias, and the history was not kept.
+
+**The checker was wrong.** A simulated run with four restarts during the first merges gave the same violation seven times with three seeds. In the one that was traced, the alias's tombstone
+was saved at 14.46 s and reached the restarted post at 14.68 s, as its first state of that id. Every other post showed the alias, and so delayed the drop until the primary listed it, at 14.92 to 15.23 s.
+The checker took the first showing for the time of the drop. It now takes the later of the previous version's time and the first showing less the longest delay.
 
 ## What it found
 

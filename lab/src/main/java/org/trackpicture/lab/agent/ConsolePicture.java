@@ -320,6 +320,10 @@ public final class ConsolePicture {
           entry -> {
             if (!entry.present) {
               logRemoval(entry, 0);
+              // An import can leave the exported area during an outage of the agent's only post.
+              if (!info.hasFilter() && recorder.isBorderTrack(entry.track.id)) {
+                entry.track.presumeDropped(entry.version);
+              }
             }
           });
     } else if (type.equals("status")) {

@@ -42,6 +42,13 @@ final class KnownTrack {
     }
   }
 
+  /** Counts the track as dropped, unless a console shows a later one than {@code version}. */
+  synchronized void presumeDropped(long version) {
+    if (version >= newest.version()) {
+      newest = new Newest(version, true, 0, 0, 0);
+    }
+  }
+
   long getSavedVersion() {
     return savedVersion.get();
   }

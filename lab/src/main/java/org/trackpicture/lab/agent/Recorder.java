@@ -173,7 +173,7 @@ public final class Recorder {
         && !isBorderTrack(trackId);
   }
 
-  private boolean isBorderTrack(String trackId) {
+  boolean isBorderTrack(String trackId) {
     return hasBorders && trackId.contains(Border.ID_PART);
   }
 }

@@ -53,7 +53,7 @@ public record Analysis(
             .toList();
     List<ShardEpochs> shards = checkShards(context, updatesByTrack);
     TakeoverAnalyzer takeoverAnalyzer = new TakeoverAnalyzer(context, shards);
-    UpdateTable table = new UpdateTable(context.health(), history.tracks(), updatesByTrack);
+    UpdateTable table = new UpdateTable(context, updatesByTrack);
     List<Supplier<ConsoleResult>> consoleTasks = new ArrayList<>();
     for (History.Part part : history.parts()) {
       part.header().consoles().stream()

@@ -55,7 +55,7 @@ final class ConsoleReplay implements ConsoleLog.Visitor {
         int dropIndex = table.firstUpdate[trackIndex + 1] - 1;
         for (int index = nextUpdate[trackIndex]; index < dropIndex; index++) {
           missedUpdates.set(index);
-          updateShownMillis[index] = table.savedMillis[dropIndex];
+          updateShownMillis[index] = table.getEarliestDropMillis(dropIndex);
         }
         Arrays.fill(
             reportShownMillis,

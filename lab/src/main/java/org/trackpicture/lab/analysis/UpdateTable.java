@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.trackpicture.lab.history.Limits;
 import org.trackpicture.lab.history.Outcome;
 import org.trackpicture.lab.history.Submission;
 import org.trackpicture.lab.history.TrackHistory;
@@ -37,8 +38,12 @@ final class UpdateTable {
   /** Whether each report's post was healthy from its sending to its first result. */
   final boolean[] healthyReports;
 
-  UpdateTable(
-      PostHealth health, List<TrackHistory> tracks, List<List<SavedUpdate>> updatesByTrack) {
+  private final boolean hasMerges;
+
+  UpdateTable(CheckContext context, List<List<SavedUpdate>> updatesByTrack) {
+    PostHealth health = context.health();
+    List<TrackHistory> tracks = context.history().tracks();
+    hasMerges = context.getRun().objectCount() > 0;
     firstUpdate = new int[tracks.size() + 1];
     firstReport = new int[tracks.size() + 1];
     List<List<Submission>> reportsByTrack =
@@ -86,6 +91,16 @@ final class UpdateTable {
         .filter(trackIndex -> firstUpdate[trackIndex + 1] > updateIndex)
         .findFirst()
         .orElseThrow();
+  }
+
+  /**
+   * Returns the earliest time at which the drop at {@code dropIndex} can have been saved. No result
+   * dates an alias's drop, and a post that shows the alias delays it until the primary lists it.
+   */
+  int getEarliestDropMillis(int dropIndex) {
+    return hasMerges
+        ? Math.max(savedMillis[dropIndex - 1], savedMillis[dropIndex] - Limits.RESULT_MILLIS)
+        : savedMillis[dropIndex];
   }
 
   private void fillTrack(

@@ -9,6 +9,7 @@ import static org.trackpicture.lab.analysis.HistoryFixture.OSPREY;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.lab.analysis.HistoryFixture.Update;
@@ -562,6 +564,49 @@ class HistoryCheckerTest {
     history.merlinConsole.showStatus("\"connected\":false,\"lag_ms\":0", 9000);
     history.addFault(10_000, "heal merlin");
     history.merlinConsole.showUpdate(SECOND, 10_000 + convergenceMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The drop can have been saved before the status.
+    "1, 2000, 9000, 0",
+    // The alias was still updated after the status.
+    "1, 8500, 9000, 1",
+    // No post delays a drop for so long.
+    "1, 2000, 13100, 1",
+    // Only an alias's drop is delayed.
+    "0, 2000, 9000, 1"
+  })
+  void checksLagOfConsoleThatNeverShowedAlias(
+      int objectCount, int updateMillis, int dropMillis, int expectedCount, @TempDir Path directory)
+      throws IOException {
+    history = new HistoryFixture(directory, objectCount);
+    for (Update update : List.of(FIRST, new Update(2, updateMillis))) {
+      history.submitUpdate(update, Outcome.SAVED, update.observedMillis());
+      history.ospreyConsole.showUpdate(update, update.observedMillis() + 400);
+    }
+    history.ospreyConsole.showDrop(THIRD, dropMillis);
+    history.merlinConsole.showStatus("\"connected\":true,\"lag_ms\":500", 8000);
+    assertViolations(
+        Collections.nCopies(expectedCount, ViolationKind.UNREPORTED_LAG)
+            .toArray(ViolationKind[]::new));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsImportAbsentAfterOutageOnlyWithoutLaterVersion(boolean hasLaterVersion)
+      throws IOException {
+    history.recorder.setHasBorders(true);
+    history.merlinConsole.showUpdate(FIRST.withTrack("border-1"), 1700);
+    history.merlinConsole.reconnectStream();
+    history.merlinConsole.showUpdate(FIRST, 9000);
+    history.merlinConsole.showSynced(9000);
+    if (hasLaterVersion) {
+      history.ospreyConsole.showUpdate(SECOND.withTrack("border-1"), 9500);
+      assertViolations(ViolationKind.FINAL_PICTURE_DIFFERS);
+    } else {
+      assertViolations();
+    }
   }
 
   private void addLagOfMerlin(String statusFields) {

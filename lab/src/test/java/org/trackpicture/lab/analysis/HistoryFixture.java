@@ -146,7 +146,15 @@ final class HistoryFixture {
     }
 
     void showStatus(String fields, int atMillis) {
-      byte[] json = ("{\"type\":\"status\"," + fields + "}").getBytes(StandardCharsets.UTF_8);
+      receiveJson("{\"type\":\"status\"," + fields + "}", atMillis);
+    }
+
+    void showSynced(int atMillis) {
+      receiveJson("{\"type\":\"synced\"}", atMillis);
+    }
+
+    private void receiveJson(String text, int atMillis) {
+      byte[] json = text.getBytes(StandardCharsets.UTF_8);
       receiveMessage(
           Unpooled.buffer().writeByte(5).writeIntLE(json.length).writeBytes(json), atMillis);
     }
@@ -169,14 +177,30 @@ final class HistoryFixture {
 
   final HistoryWriter writer;
   private final Path directory;
-  private final Recorder recorder;
+  final Recorder recorder;
   private int resultDelayMillis = 600;
 
   HistoryFixture(Path directory) throws IOException {
+    this(directory, 0);
+  }
+
+  /** A positive {@code objectCount} marks the load as one whose ids can merge. */
+  HistoryFixture(Path directory, int objectCount) throws IOException {
     this.directory = directory;
     HistoryHeader.Run run =
         new HistoryHeader.Run(
-            "test", 1, 1, null, START_MILLIS, 0, 150_000, 1, LAB, List.of(""), Map.of(), 0);
+            "test",
+            1,
+            1,
+            null,
+            START_MILLIS,
+            0,
+            150_000,
+            1,
+            LAB,
+            List.of(""),
+            Map.of(),
+            objectCount);
     List<HistoryHeader.ConsoleInfo> consoles =
         List.of(
             new HistoryHeader.ConsoleInfo(0, OSPREY, ConsoleGroup.Behavior.NORMAL, "", true, true),
