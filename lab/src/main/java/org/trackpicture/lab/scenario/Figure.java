@@ -2,7 +2,10 @@ package org.trackpicture.lab.scenario;
 
 import java.util.Locale;
 
-/** The measured figures of {@code result.json}. A scenario can set an upper bound for each. */
+/**
+ * The measured figures of {@code result.json}. A scenario can set an upper bound for each. {@code
+ * docs/lab.md} defines those without a comment.
+ */
 public enum Figure {
   VIOLATION_COUNT,
   REPORT_COUNT,
@@ -18,11 +21,13 @@ public enum Figure {
   SATELLITE_COMPACTED_FRACTION,
   RADIO_COMPACTED_FRACTION,
   SATELLITE_SUBMIT_TO_SHOWN_P50_MS,
+  /** Each floor is its percentile from the links' delays alone. */
   SATELLITE_SUBMIT_TO_SHOWN_P50_FLOOR_MS,
   SATELLITE_SUBMIT_TO_SHOWN_P95_MS,
   SATELLITE_SUBMIT_TO_SHOWN_P99_MS,
   SATELLITE_SUBMIT_TO_SHOWN_P99_FLOOR_MS,
   SATELLITE_SUBMIT_TO_SHOWN_MAX_MS,
+  /** These four are the mean stages of the slowest 1% of the reports. */
   SATELLITE_SLOWEST_SEND_MS,
   SATELLITE_SLOWEST_RESEND_MS,
   SATELLITE_SLOWEST_SAVE_MS,
@@ -50,7 +55,9 @@ public enum Figure {
   PARTITION_SUBMIT_TO_SHOWN_P99_MS,
   HEALTHY_SUBMIT_TO_SHOWN_P95_MS,
   HEALTHY_SUBMIT_TO_SHOWN_P99_MS,
+  /** Failed reports that no later one replaced, which decide the maximum latency. */
   NEVER_SHOWN_REPORT_COUNT,
+  /** These three cover the write path alone. */
   SUBMIT_TO_SAVED_P50_MS,
   SUBMIT_TO_SAVED_P99_MS,
   SUBMIT_TO_RESULT_MAX_MS,
@@ -65,6 +72,7 @@ public enum Figure {
   SHARD_STALL_MAX_MS,
   SHARD_STALL_SINCE_LOSS_MAX_MS,
   RADIO_SHARD_STALL_MAX_MS,
+  /** The share of all reports whose shards had one lost post in their group. */
   INTERRUPTED_SHARE_MAX,
   BEARER_FAILOVER_MAX_MS,
   FALSE_FAILOVER_COUNT,
@@ -75,6 +83,7 @@ public enum Figure {
   SATELLITE_CONVERGE_MAX_MS,
   RADIO_CONVERGE_MAX_MS,
   EMPTY_DISK_CONVERGE_MAX_MS,
+  /** After an outage, how much later than its relay a radio shows watched tracks within 2 s. */
   RADIO_WATCHED_AFTER_RELAY_MAX_MS,
   BACKWARD_STEP_COUNT,
   BACKWARD_STEP_FRACTION,
@@ -89,8 +98,10 @@ public enum Figure {
   FAULT_COUNT,
   CONSOLE_COUNT,
   CONSOLE_UPDATE_COUNT,
+  /** The share of the tracks that a console's filter matched at the end. */
   FILTER_SHARE_MIN,
   FILTER_SHARE_MAX,
+  /** These three are the measurement's own errors. */
   SUBMIT_DELAY_MAX_MS,
   CONSOLE_DELAY_MAX_MS,
   CLOCK_ERROR_MS;
