@@ -321,7 +321,9 @@ public final class ConsolePicture {
             if (!entry.present) {
               logRemoval(entry, 0);
               // An import can leave the exported area during an outage of the agent's only post.
-              if (!info.hasFilter() && recorder.isBorderTrack(entry.track.id)) {
+              if (!info.hasFilter()
+                  && recorder.isBorderTrack(entry.track.id)
+                  && entry.track.getSavedVersion() == 0) {
                 entry.track.presumeDropped(entry.version);
               }
             }
