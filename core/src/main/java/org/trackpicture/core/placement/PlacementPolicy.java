@@ -239,7 +239,8 @@ public final class PlacementPolicy {
     Integer backupId =
         ranking.stream()
             .skip(1)
-            .sorted(Comparator.reverseOrder())
+            // Each radio starts after its own relay, so that none is left with only that.
+            .sorted(Comparator.comparingInt(id -> Math.floorMod(ranking.get(0) - id, posts.size())))
             .map(
                 id ->
                     new Choice(
@@ -335,6 +336,9 @@ public final class PlacementPolicy {
     boolean isRadioStarting =
         posts.get(radioId).health() == Health.CATCHING_UP || (isBackup && areFewPostsStable());
     double linkUse = load.getBaseLinkUse(postId, load.getRelayKbps(radioId));
+    // Radios that start together can choose the same post, which then has the highest load.
+    int otherRadioCount = load.getRelayedRadioCount(postId);
+    double discountMillis = otherRadioCount > 0 ? OWNER_DISCOUNT_MILLIS : RADIO_DISCOUNT_MILLIS;
     return new Choice(
         postId,
         findViolations(postId, isHolder || isRadioStarting, linkUse, 0)
@@ -342,8 +346,8 @@ public final class PlacementPolicy {
             + Violation.NOT_PREFERRED.weighIf(!isPreferred(radioId, postId)),
         getLatencyCost(postId, minDelayMillis)
             + getLoadPrice(postId, linkUse, load.getOwnedShare(postId, 0))
-            + RELAYED_RADIO_PRICE_MILLIS * load.getRelayedRadioCount(postId)
-            - (isHolder ? RADIO_DISCOUNT_MILLIS : 0));
+            + RELAYED_RADIO_PRICE_MILLIS * otherRadioCount
+            - (isHolder ? discountMillis : 0));
   }
 
   private Choice rateOwner(int shard, int postId) {

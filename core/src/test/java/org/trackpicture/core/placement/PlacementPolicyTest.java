@@ -186,6 +186,24 @@ class PlacementPolicyTest {
         .startsWith(radios.get(0).relayId);
   }
 
+  @Test
+  void radiosThatChoseOneRelaySeparateAndEachRelayGetsOneMirror() {
+    List<Post> relays = addEvenBrigade().subList(8, 16);
+    List<Post> radios = Stream.generate(cluster::addRadio).limit(8).toList();
+    int[] relayIndexes = {0, 3, 4, 4, 6, 2, 5, 1};
+    for (int index = 0; index < radios.size(); index++) {
+      radios.get(index).preferredIds = Set.copyOf(relays.stream().map(post -> post.id).toList());
+      radios.get(index).relayId = relays.get(relayIndexes[index]).id;
+    }
+
+    cluster.applyPlan();
+
+    assertThat(radios).map(radio -> radio.relayId).doesNotHaveDuplicates();
+    assertThat(radios)
+        .map(radio -> cluster.computePlan().relayRankings().get(radio.id).get(1))
+        .doesNotHaveDuplicates();
+  }
+
   private List<Post> addEvenBrigade() {
     List<Post> posts = cluster.addFastPosts(16, 150);
     for (int index = 0; index < 32; index++) {
