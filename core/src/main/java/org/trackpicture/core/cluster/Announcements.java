@@ -1,11 +1,9 @@
 package org.trackpicture.core.cluster;
 
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.Clock;
@@ -30,8 +28,8 @@ public final class Announcements {
   private final Links links;
   private final Messenger messenger;
   private final LocalPost localPost;
-  private final AnnouncementGossip gossip;
-  private final DuplicateProcessDetector duplicateDetector;
+  final AnnouncementGossip gossip;
+  final DuplicateProcessDetector duplicateDetector;
   private final Map<Integer, AnnouncementMessage> received = new HashMap<>();
   private final Map<Integer, Long> sentRevisions = new HashMap<>();
   private final Map<Integer, Long> notifiedNumbers = new HashMap<>();
@@ -68,10 +66,6 @@ public final class Announcements {
           notifiedNumbers.remove(peerId);
           duplicateDetector.recordMissingSession(peerId);
         });
-  }
-
-  DuplicateProcessDetector getDuplicateDetector() {
-    return duplicateDetector;
   }
 
   public static boolean isRadioRate(int linkKbps) {
@@ -148,11 +142,6 @@ public final class Announcements {
         ? Math.floorMod(
             localPost.getPostId() + ++contactCount, localPost.getRoster().posts().size())
         : -1;
-  }
-
-  /** See {@link AnnouncementGossip#sendEntries}. */
-  void sendGossip(IntFunction<BitSet> getForwardedPostIds) {
-    gossip.sendEntries(getForwardedPostIds);
   }
 
   private AnnouncementMessage reviseOwnAnnouncement(Announcement own) {

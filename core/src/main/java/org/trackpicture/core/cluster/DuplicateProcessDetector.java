@@ -91,13 +91,12 @@ public final class DuplicateProcessDetector {
     long nowMillis = clock.getMonotonicMillis();
     long number = localPost.getIncarnationNumber(peerId);
     Contact contact = contactsByPeerId.get(peerId);
-    return new IncarnationNotice(
-        number,
-        contact != null
-                && contact.incarnationNumber() == number
-                && nowMillis - contact.lastHeardMillis() <= MAX_SILENCE_MILLIS
-            ? nowMillis - contact.firstHeardMillis()
-            : IncarnationNotice.NOT_RUNNING);
+    if (contact == null
+        || contact.incarnationNumber() != number
+        || nowMillis - contact.lastHeardMillis() > MAX_SILENCE_MILLIS) {
+      return new IncarnationNotice(number, IncarnationNotice.NOT_RUNNING);
+    }
+    return new IncarnationNotice(number, nowMillis - contact.firstHeardMillis());
   }
 
   void onNotice(int senderId, IncarnationNotice notice) {

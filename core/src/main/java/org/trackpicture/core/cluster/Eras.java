@@ -39,9 +39,8 @@ public final class Eras {
   public static int checkEra(int era) {
     if (era > MAX_ERA) {
       throw new IllegalArgumentException(
-          "the cluster has reached its limit of "
-              + MAX_ERA
-              + " forced rosters and restores; nothing was changed");
+          "the cluster has reached its limit of %s forced rosters and restores; nothing was changed"
+              .formatted(MAX_ERA));
     }
     return era;
   }

@@ -1,9 +1,9 @@
 package org.trackpicture.core.cluster;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,26 +67,18 @@ public record History(
 
   public History createRestored(
       UUID newId, int rosterVersion, long progress, int era, List<Integer> newFounderIds) {
+    List<Fork> nextForks = appendFork(rosterVersion, progress);
     return new History(
-        newId,
-        newId,
-        Origin.RESTORE,
-        Eras.getFirstInstance(era),
-        appendFork(rosterVersion, progress),
-        newFounderIds);
+        newId, newId, Origin.RESTORE, Eras.getFirstInstance(era), nextForks, newFounderIds);
   }
 
   /** Survivors of a cluster without an id decide one afterwards, as in any conversion. */
   public History createForced(UUID newId, int rosterVersion, int era, List<Integer> survivorIds) {
+    List<Fork> nextForks = appendFork(rosterVersion, Fork.ANY_PROGRESS);
+    int firstVersion = Eras.getFirstInstance(era);
     return isNone()
         ? this
-        : new History(
-            newId,
-            baseId,
-            Origin.FORCED_ROSTER,
-            Eras.getFirstInstance(era),
-            appendFork(rosterVersion, Fork.ANY_PROGRESS),
-            survivorIds);
+        : new History(newId, baseId, Origin.FORCED_ROSTER, firstVersion, nextForks, survivorIds);
   }
 
   public boolean isNone() {
@@ -132,8 +124,6 @@ public record History(
   }
 
   private List<Fork> appendFork(int rosterVersion, long progress) {
-    List<Fork> nextForks = new ArrayList<>(forks);
-    nextForks.add(new Fork(id, rosterVersion, progress));
-    return nextForks;
+    return Stream.concat(forks.stream(), Stream.of(new Fork(id, rosterVersion, progress))).toList();
   }
 }

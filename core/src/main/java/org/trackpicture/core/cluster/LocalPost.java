@@ -39,8 +39,7 @@ public final class LocalPost {
   public LocalPost(int postId, Roster roster, long wallMillis, RandomGenerator random) {
     this.postId = postId;
     this.random = random;
-    this.roster = roster;
-    peerIds = listPeerIds(roster, postId);
+    setRoster(roster);
     ownNumber =
         (Math.max(1, (wallMillis - NUMBER_ORIGIN_MILLIS) / NUMBER_UNIT_MILLIS) << RANDOM_BITS)
             + random.nextInt(1 << RANDOM_BITS);
@@ -64,7 +63,7 @@ public final class LocalPost {
 
   public void setRoster(Roster roster) {
     this.roster = roster;
-    peerIds = listPeerIds(roster, postId);
+    peerIds = roster.selectMembers(id -> id != postId).stream().boxed().toList();
   }
 
   /** Returns whether this incarnation has merged the voters' state, and can vote and hold roles. */
@@ -166,12 +165,5 @@ public final class LocalPost {
         resolveNumberConflict();
       }
     }
-  }
-
-  private static List<Integer> listPeerIds(Roster roster, int postId) {
-    return IntStream.range(0, roster.posts().size())
-        .filter(id -> id != postId && roster.isMember(id))
-        .boxed()
-        .toList();
   }
 }

@@ -57,7 +57,7 @@ public final class Membership implements ClusterView {
                 && isEligible(own.relayId())
             ? grants.findStandbyIdsBehindRelay(local, own.relayId())
             : new BitSet());
-    announcements.sendGossip(
+    announcements.gossip.sendEntries(
         peerId -> reachability.getForwardedPostIds(peerId, own.measurements().impaired()));
     clusterClock.refreshOffset(isRadio(getLocalPostId()), hasQuorumContact());
     long nowMillis = clock.getMonotonicMillis();
@@ -74,9 +74,9 @@ public final class Membership implements ClusterView {
   /** Every post holds every track, so the smallest announced capacity limits the picture. */
   public void refreshFreeTrackCount(int heldTrackCount) {
     int maxTrackCount = Integer.MAX_VALUE;
-    for (int postId = 0; postId < getRoster().posts().size(); postId++) {
-      Announcement announcement = getAnnouncement(postId);
-      if (announcement != null && getRoster().isMember(postId)) {
+    for (RosterPost post : getRoster().posts()) {
+      Announcement announcement = getAnnouncement(post.id());
+      if (announcement != null && !post.retired()) {
         maxTrackCount = Math.min(maxTrackCount, announcement.maxTrackCount());
       }
     }
@@ -97,7 +97,7 @@ public final class Membership implements ClusterView {
   }
 
   public DuplicateProcessDetector getDuplicateDetector() {
-    return announcements.getDuplicateDetector();
+    return announcements.duplicateDetector;
   }
 
   public Reachability getReachability() {

@@ -1,10 +1,12 @@
 package org.trackpicture.core.cluster;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -56,15 +58,14 @@ public record Roster(
   public Roster withFederate(Federate federate) {
     Map<String, Federate> federatesByName = new TreeMap<>();
     federates.forEach(held -> federatesByName.put(held.name(), held));
-    return federate.equals(federatesByName.put(federate.name(), federate))
-        ? this
-        : new Roster(
-            version + 1,
-            posts,
-            revokedCredentials,
-            history,
-            clusterVersion,
-            List.copyOf(federatesByName.values()));
+    boolean isKnown = federate.equals(federatesByName.put(federate.name(), federate));
+    return isKnown ? this : createSuccessor(clusterVersion, List.copyOf(federatesByName.values()));
+  }
+
+  /** Returns the next roster, which has this one's members. */
+  public Roster createSuccessor(int newClusterVersion, List<Federate> newFederates) {
+    return new Roster(
+        version + 1, posts, revokedCredentials, history, newClusterVersion, newFederates);
   }
 
   public @Nullable Federate findFederate(String name) {
@@ -76,13 +77,9 @@ public record Roster(
 
   /** Returns the first roster of {@code newHistory}, which has this one's members. */
   public Roster withHistory(History newHistory) {
+    int firstVersion = newHistory.firstRosterVersion();
     return new Roster(
-        newHistory.firstRosterVersion(),
-        posts,
-        revokedCredentials,
-        newHistory,
-        clusterVersion,
-        federates);
+        firstVersion, posts, revokedCredentials, newHistory, clusterVersion, federates);
   }
 
   public RosterPost getPost(int postId) {
@@ -127,19 +124,29 @@ public record Roster(
     return getVoterCount() / 2 + 1;
   }
 
+  /** Returns whether the voters that {@code isCounted} accepts are a quorum. */
+  public boolean isQuorum(IntPredicate isCounted) {
+    return countVoters(isCounted) >= getQuorumSize();
+  }
+
+  /** Returns the ids of the members that {@code filter} accepts. */
+  public BitSet selectMembers(IntPredicate filter) {
+    BitSet postIds = new BitSet();
+    IntStream.range(0, posts.size()).filter(this::isMember).filter(filter).forEach(postIds::set);
+    return postIds;
+  }
+
   /** Returns whether the posts that are configured as radios can decide without any other. */
   public boolean hasRadioQuorum() {
-    return countVoters(postId -> Announcements.isRadioRate(getPost(postId).linkKbps()))
-        >= getQuorumSize();
+    return isQuorum(postId -> Announcements.isRadioRate(getPost(postId).linkKbps()));
   }
 
   /** Like {@link #hasRadioQuorum}, but also counts the posts that can fall back on a radio. */
   public boolean hasRadioQuorumWithBackups() {
-    return countVoters(
-            postId ->
-                getPost(postId).getBearers().stream()
-                    .anyMatch(bearer -> Announcements.isRadioRate(bearer.linkKbps())))
-        >= getQuorumSize();
+    return isQuorum(
+        postId ->
+            getPost(postId).getBearers().stream()
+                .anyMatch(bearer -> Announcements.isRadioRate(bearer.linkKbps())));
   }
 
   /** Returns whether this roster has a higher version, or is {@code other} after its bootstrap. */

@@ -74,57 +74,48 @@ public record RosterPost(
   }
 
   public RosterPost toRetired() {
-    return new RosterPost(
-        id,
-        name,
-        address,
-        publicKey,
-        linkKbps,
-        voter,
-        failureDomain,
-        preferredStandbys,
-        true,
-        false,
-        network,
-        backupBearers,
-        site);
+    return withStatus(voter, true, false);
   }
 
   public RosterPost toVoter() {
-    return new RosterPost(
-        id,
-        name,
-        address,
-        publicKey,
-        linkKbps,
-        true,
-        failureDomain,
-        preferredStandbys,
-        retired,
-        false,
-        network,
-        backupBearers,
-        site);
+    return withStatus(true, retired, false);
   }
 
   public RosterPost toPendingVoter() {
+    return withStatus(false, retired, true);
+  }
+
+  private RosterPost withStatus(boolean isVoter, boolean isRetired, boolean isPendingVoter) {
     return new RosterPost(
         id,
         name,
         address,
         publicKey,
         linkKbps,
-        false,
+        isVoter,
         failureDomain,
         preferredStandbys,
-        retired,
-        true,
+        isRetired,
+        isPendingVoter,
         network,
         backupBearers,
         site);
   }
 
   public RosterPost withAddress(String newAddress) {
+    return withLocation(newAddress, network, backupBearers, site);
+  }
+
+  public RosterPost withBearers(String newNetwork, List<Bearer> newBackupBearers) {
+    return withLocation(address, newNetwork, newBackupBearers, site);
+  }
+
+  public RosterPost withSite(String newSite) {
+    return withLocation(address, network, backupBearers, newSite);
+  }
+
+  private RosterPost withLocation(
+      String newAddress, String newNetwork, List<Bearer> newBackupBearers, String newSite) {
     return new RosterPost(
         id,
         name,
@@ -136,42 +127,8 @@ public record RosterPost(
         preferredStandbys,
         retired,
         pendingVoter,
-        network,
-        backupBearers,
-        site);
-  }
-
-  public RosterPost withBearers(String newNetwork, List<Bearer> newBackupBearers) {
-    return new RosterPost(
-        id,
-        name,
-        address,
-        publicKey,
-        linkKbps,
-        voter,
-        failureDomain,
-        preferredStandbys,
-        retired,
-        pendingVoter,
         newNetwork,
         newBackupBearers,
-        site);
-  }
-
-  public RosterPost withSite(String newSite) {
-    return new RosterPost(
-        id,
-        name,
-        address,
-        publicKey,
-        linkKbps,
-        voter,
-        failureDomain,
-        preferredStandbys,
-        retired,
-        pendingVoter,
-        network,
-        backupBearers,
         newSite);
   }
 

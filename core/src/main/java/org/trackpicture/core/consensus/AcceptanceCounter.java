@@ -102,7 +102,7 @@ final class AcceptanceCounter {
     numbersByVoter
         .entrySet()
         .removeIf(vote -> !localPost.isNewest(new Incarnation(vote.getKey(), vote.getValue())));
-    if (roster.countVoters(numbersByVoter::containsKey) >= roster.getQuorumSize()) {
+    if (roster.isQuorum(numbersByVoter::containsKey)) {
       learner.learnDecision(request.toDecree());
     }
   }

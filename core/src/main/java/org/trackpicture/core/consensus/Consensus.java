@@ -324,14 +324,12 @@ public final class Consensus {
     records.add(voter.encodeDiskIdentity());
     records.add(voter.encodeIncarnations());
     records.add(rosterSurvey.encodeReservation());
-    learner
-        .getDecisions()
-        .forEach(
-            decree -> records.add(RecordLog.encodeRecord(RecordType.DECISION, decree::writeTo)));
-    voter
-        .getUndecidedVoteStates()
-        .forEach(
-            voteState -> records.add(RecordLog.encodeRecord(RecordType.VOTE_STATE, voteState)));
+    for (Decree decree : learner.getDecisions()) {
+      records.add(RecordLog.encodeRecord(RecordType.DECISION, decree::writeTo));
+    }
+    for (VoteState voteState : voter.getUndecidedVoteStates()) {
+      records.add(RecordLog.encodeRecord(RecordType.VOTE_STATE, voteState));
+    }
     records.add(voterLog.encodeMark());
     return records;
   }

@@ -26,15 +26,11 @@ public record Decree(int register, int instance, byte[] value) implements Messag
   }
 
   public static Decree fromGrant(Grant grant) {
-    ByteWriter writer = new ByteWriter();
-    grant.writeTo(writer);
-    return new Decree(getRegister(grant.shard()), grant.epoch(), writer.toByteArray());
+    return new Decree(getRegister(grant.shard()), grant.epoch(), ByteWriter.encode(grant::writeTo));
   }
 
   public static Decree fromRoster(Roster roster) {
-    ByteWriter writer = new ByteWriter();
-    roster.writeTo(writer);
-    return new Decree(ROSTER_REGISTER, roster.version(), writer.toByteArray());
+    return new Decree(ROSTER_REGISTER, roster.version(), ByteWriter.encode(roster::writeTo));
   }
 
   /** Returns the decision once this decree is chosen. A grant can skip the next instances. */

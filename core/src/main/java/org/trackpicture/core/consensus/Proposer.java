@@ -250,8 +250,7 @@ public final class Proposer {
         && (attempt.phase == Phase.PREPARING || hasAcceptedBallot)) {
       attempt.highestAccepted = VoteState.Accepted.selectHigher(attempt.highestAccepted, accepted);
       attempt.votes.put(voter.postId(), voter.number());
-      if (localPost.getRoster().countVoters(voterId -> hasVoted(attempt, voterId))
-          >= localPost.getRoster().getQuorumSize()) {
+      if (localPost.getRoster().isQuorum(voterId -> hasVoted(attempt, voterId))) {
         onQuorum(attempt);
       }
     }

@@ -96,17 +96,12 @@ public final class RosterSurvey {
 
   /** Returns the ids of the reachable members, this post included. */
   public BitSet getReachableIds() {
-    BitSet postIds = new BitSet();
-    IntStream.range(0, membership.getRoster().posts().size())
-        .filter(membership::isReachable)
-        .forEach(postIds::set);
-    return postIds;
+    return membership.getRoster().selectMembers(membership::isReachable);
   }
 
   /** Returns whether a quorum is reachable, not counting voters that are still starting. */
   public boolean hasVotingQuorum() {
-    Roster roster = membership.getRoster();
-    return roster.countVoters(membership::isAvailable) >= roster.getQuorumSize();
+    return membership.getRoster().isQuorum(membership::isAvailable);
   }
 
   /** Prepares a round that asks {@code postIds} to reserve {@code era}, or nothing if that is 0. */
@@ -150,11 +145,7 @@ public final class RosterSurvey {
     History history = roster.history();
     boolean isFounded =
         history.origin() == History.Origin.RESTORE || history.origin() == History.Origin.BOOTSTRAP;
-    BitSet postIds = new BitSet();
-    IntStream.range(0, roster.posts().size())
-        .filter(roster::isMember)
-        .filter(postId -> !isFounded || history.founderIds().contains(postId))
-        .forEach(postIds::set);
+    BitSet postIds = roster.selectMembers(id -> !isFounded || history.founderIds().contains(id));
     if (!postIds.stream().allMatch(membership::isReachable)) {
       return false;
     }

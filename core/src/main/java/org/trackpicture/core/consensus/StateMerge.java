@@ -138,7 +138,7 @@ final class StateMerge {
       StateAnswer answer = answers.get(peerId);
       if (!isQueried(roster, peerId)
           || (answer != null && answer.active())
-          || (unansweredUntilMillis.containsKey(peerId) && isRadioPath(peerId))) {
+          || (unansweredUntilMillis.containsKey(peerId) && membership.hasRadioEnd(peerId))) {
         continue;
       }
       Long dueMillis = nextQueryMillis.get(peerId);
@@ -152,7 +152,9 @@ final class StateMerge {
             nowMillis + QUERY_INTERVAL_MILLIS + TIMEOUT_MILLIS_PER_VOTER * roster.getVoterCount());
         // Over a radio, a list of instances per voter would cost the square of the roster size.
         boolean listsInstances =
-            queriesOneVoter || mismatchedPeerIds.contains(peerId) || !isRadioPath(peerId);
+            queriesOneVoter
+                || mismatchedPeerIds.contains(peerId)
+                || !membership.hasRadioEnd(peerId);
         messenger.sendToMember(
             peerId,
             new StateQuery(
@@ -166,10 +168,6 @@ final class StateMerge {
         return;
       }
     }
-  }
-
-  private boolean isRadioPath(int peerId) {
-    return membership.isRadio(peerId) || membership.isRadio(localPost.getPostId());
   }
 
   private void onAnswer(int senderId, StateAnswer answer) {
@@ -193,11 +191,11 @@ final class StateMerge {
 
   /** An answer counts only between the newest incarnations of both posts, in the current roster. */
   private boolean isValid(int peerId, StateAnswer answer) {
-    LocalPost local = localPost;
+
     return answer.rosterVersion() == localPost.getRoster().version()
         && isQueried(localPost.getRoster(), peerId)
-        && local.isNewest(new Incarnation(peerId, answer.incarnations().voterNumber()))
-        && answer.incarnations().requesterNumber() == local.getIncarnation().number();
+        && localPost.isNewest(new Incarnation(peerId, answer.incarnations().voterNumber()))
+        && answer.incarnations().requesterNumber() == localPost.getIncarnation().number();
   }
 
   private boolean isQueried(Roster roster, int peerId) {

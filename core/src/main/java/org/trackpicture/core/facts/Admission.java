@@ -2,6 +2,7 @@ package org.trackpicture.core.facts;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.PositionRules.Outcome;
@@ -114,17 +115,11 @@ final class Admission {
     }
     if (request instanceof Request.Drop || request instanceof Request.Withdrawal) {
       TrackFacts removal = extendRemoval(stated, heldFacts);
-      boolean isDeferred =
-          reversesAmendment(removal, stated.getLastRemovalMillis(), held, heldFacts);
-      return new Admitted(
-          isDeferred
-              ? removal
-                  .deferDrops(drop -> true)
-                  .joinFacts(
-                      TrackFacts.NONE.withDrops(
-                          heldFacts.confirmDrops(heldFacts::isInForce).drops()))
-              : removal,
-          false);
+      if (reversesAmendment(removal, stated.getLastRemovalMillis(), held, heldFacts)) {
+        List<Drop> confirmed = heldFacts.confirmDrops(heldFacts::isInForce).drops();
+        removal = removal.deferDrops(drop -> true).joinFacts(TrackFacts.NONE.withDrops(confirmed));
+      }
+      return new Admitted(removal, false);
     }
     boolean isReturn = false;
     if (held.dropped() || verdict.outcome() == Outcome.STARTS_TRACK) {
@@ -245,17 +240,11 @@ final class Admission {
             > precision.toTime(timeMillis + ClusterSettings.MAX_FUTURE_MILLIS)) {
       return stated;
     }
+    UnaryOperator<Drop> extendDrop =
+        drop -> new Drop(drop.scope(), drop.isByOperator(), reportMillis, drop.origin());
     return stated
-        .withDrops(
-            stated.drops().stream()
-                .map(
-                    drop ->
-                        new Drop(drop.scope(), drop.isByOperator(), reportMillis, drop.origin()))
-                .toList())
-        .withEvents(
-            stated.events().stream()
-                .map(removal -> removal.withUntil(reportMillis, false))
-                .toList());
+        .withDrops(stated.drops().stream().map(extendDrop).toList())
+        .mapEvents(removal -> removal.withUntil(reportMillis, false));
   }
 
   /**

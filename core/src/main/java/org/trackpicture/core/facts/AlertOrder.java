@@ -164,18 +164,17 @@ final class AlertOrder {
    * An operator's drop ends an alert of a kind that it lists, if that was last received before it.
    */
   private Stream<Event> findOperatorDrops(Event alert) {
+    Scope scope = alert.key().scope();
+    long mergedAtMillis = MergedFacts.getMergedAtMillis(facts, scope.trackId());
     return facts.events().stream()
+        .filter(drop -> drop.key().type() == Event.Type.OPERATOR_DROP && !isDeferred(drop))
+        .filter(drop -> drop.key().kind() == alert.key().kind())
         .filter(
             drop ->
-                drop.key().type() == Event.Type.OPERATOR_DROP
-                    && drop.key().kind() == alert.key().kind()
-                    && !isDeferred(drop)
-                    && ((drop.key().scope().equals(Scope.OWN)
-                            && drop.getStatedAtMillis()
-                                >= MergedFacts.getMergedAtMillis(
-                                    facts, alert.key().scope().trackId()))
-                        || drop.key().scope().equals(alert.key().scope()))
-                    && alert.receipts().getLastMillis() <= drop.getStatedAtMillis());
+                drop.key().scope().equals(scope)
+                    || (drop.key().scope().equals(Scope.OWN)
+                        && drop.getStatedAtMillis() >= mergedAtMillis))
+        .filter(drop -> alert.receipts().getLastMillis() <= drop.getStatedAtMillis());
   }
 
   private State compareCovered(Event alert, Removal removal) {
@@ -195,15 +194,10 @@ final class AlertOrder {
                 >= MergedFacts.getMergedAtMillis(facts, scope.trackId()));
   }
 
-  /** Returns the events, with each alert that has ended marked as expired. */
-  List<Event> expireEndedAlerts() {
-    return facts.events().stream()
-        .map(
-            event ->
-                event.isAlert() && computeState(event) == State.ENDED
-                    ? event.withUntil(event.untilMillis(), true)
-                    : event)
-        .toList();
+  /** Returns the facts, with each alert that has ended marked as expired. */
+  TrackFacts expireEndedAlerts() {
+    return facts.mapEvents(
+        event -> event.isAlert() && computeState(event) == State.ENDED ? event.toExpired() : event);
   }
 
   private State compareEvents(Event alert, Event removal) {

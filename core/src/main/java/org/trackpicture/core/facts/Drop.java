@@ -1,6 +1,7 @@
 package org.trackpicture.core.facts;
 
 import java.util.Comparator;
+import java.util.function.UnaryOperator;
 import org.trackpicture.core.track.Origin;
 
 /**
@@ -25,6 +26,10 @@ public record Drop(
 
   Drop withDeferred(boolean newIsDeferred) {
     return new Drop(scope, isByOperator, droppedAtMillis, origin, newIsDeferred);
+  }
+
+  Drop moveDrop(UnaryOperator<Scope> moveScope) {
+    return new Drop(moveScope.apply(scope), isByOperator, droppedAtMillis, origin, isDeferred);
   }
 
   Drop joinDrop(Drop other) {

@@ -18,18 +18,10 @@ import org.trackpicture.core.track.TrackState;
  * Recognizes a state of a track that a TAK gateway returns. An admitted echo would sustain a value
  * after its source has retracted it, or raise an alert again.
  */
-final class Echoes {
+record Echoes(Precision precision, ObservationHistory history) {
   /** A post can send a value for this long after an operator has replaced it. */
   private static final long AMENDMENT_DELAY_MILLIS =
       ClusterSettings.MAX_FUTURE_MILLIS + TimeBase.RESULT_BOUND_MILLIS;
-
-  private final Precision precision;
-  private final ObservationHistory history;
-
-  Echoes(Precision precision, ObservationHistory history) {
-    this.precision = precision;
-    this.history = history;
-  }
 
   void onVersion(@Nullable TrackState previous, TrackState version) {
     history.addAlert(version);

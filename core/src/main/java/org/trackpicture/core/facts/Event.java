@@ -89,9 +89,9 @@ public record Event(
   }
 
   Event joinEvent(Event other) {
+
     List<String> allSources =
-        TrackFacts.joinLists(
-            sources, other.sources, Comparator.naturalOrder(), (name, same) -> name);
+        TrackFacts.joinLists(sources, other.sources, String::compareTo, (name, same) -> name);
     long maxUntilMillis = Math.max(untilMillis, other.untilMillis);
     return new Event(
         key,
@@ -112,11 +112,11 @@ public record Event(
     return first.compareTo(second) >= 0 ? first : second;
   }
 
-  Event moveEvent(UnaryOperator<Scope> moveScope, UnaryOperator<String> moveSource) {
+  public Event moveEvent(UnaryOperator<Scope> moveScope, UnaryOperator<String> moveSource) {
     return new Event(
         new Key(
             moveScope.apply(key.scope), key.type, key.kind, key.statedAtMillis, key.contentHash),
-        sources.stream().map(moveSource).sorted().toList(),
+        sources.stream().map(moveSource).sorted().distinct().toList(),
         receipts,
         untilMillis,
         isExpired,
@@ -131,13 +131,12 @@ public record Event(
     return new Event(key, sources, receipts, newUntilMillis, newIsExpired, content);
   }
 
+  public Event toExpired() {
+    return withUntil(untilMillis, true);
+  }
+
   public Event withDetail(String detail) {
-    return new Event(
-        key,
-        sources,
-        receipts,
-        untilMillis,
-        isExpired,
-        new Content(content.cotType, detail, content.validitySeconds));
+    Content detailed = new Content(content.cotType, detail, content.validitySeconds);
+    return new Event(key, sources, receipts, untilMillis, isExpired, detailed);
   }
 }

@@ -44,14 +44,9 @@ public final class FactLimits {
     }
     // An ended alert can return, so the newest one of each kind keeps its detail too.
     List<Event> events = limited.events();
-    return limited.withEvents(
-        events.stream()
-            .map(
-                event ->
-                    isShown(event, view) || isNewestOfKind(event, events)
-                        ? event
-                        : event.withDetail(""))
-            .toList());
+    return limited.mapEvents(
+        event ->
+            isShown(event, view) || isNewestOfKind(event, events) ? event : event.withDetail(""));
   }
 
   /** The oldest separations go first, and those of operators last. */

@@ -2,6 +2,7 @@ package org.trackpicture.core.facts;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -55,19 +56,11 @@ public final class FederatedFacts {
   public static TrackFacts selectOwnFacts(TrackFacts facts, String federateName) {
     Predicate<Scope> isOwn =
         scope -> !scope.isFederated() && MergedFacts.isMerged(facts, scope.trackId());
-    return new TrackFacts(
-        null,
-        facts.sources().stream().filter(source -> isOwn.test(source.scope())).toList(),
-        facts.amendments().stream()
-            .filter(
-                amended ->
-                    isOwn.test(amended.scope())
-                        || (amended.scope().cluster().equals(federateName)
-                            && isInherited(facts, amended.scope())))
-            .toList(),
-        facts.drops().stream().filter(drop -> isOwn.test(drop.scope())).toList(),
-        facts.events().stream().filter(event -> isOwn.test(event.key().scope())).toList(),
-        facts.merges());
+    Predicate<Scope> isFromFederate =
+        scope -> scope.cluster().equals(federateName) && isInherited(facts, scope);
+    return MergedFacts.selectScopes(facts, isOwn)
+        .withPosition(null)
+        .withAmendments(MergedFacts.selectScopes(facts, isOwn.or(isFromFederate)).amendments());
   }
 
   /** Returns whether the two differ at most in the times at which sources have repeated a value. */
@@ -81,19 +74,13 @@ public final class FederatedFacts {
     for (SourceFacts source : facts.sources()) {
       long droppedAtMillis = facts.getDroppedAtMillis(source.scope());
       List<Claim> claims = new ArrayList<>(source.claims());
+      LongUnaryOperator toFlag = timeMillis -> timeMillis > droppedAtMillis ? 1 : 0;
       claims.replaceAll(
           claim ->
               new Claim(
-                  claim.field(),
-                  claim.value(),
-                  claim.statedAtMillis() > droppedAtMillis ? 1 : 0,
-                  0));
-      sources.add(
-          new SourceFacts(
-              source.scope(),
-              source.source(),
-              source.lastReportAtMillis() > droppedAtMillis ? 1 : 0,
-              claims));
+                  claim.field(), claim.value(), toFlag.applyAsLong(claim.statedAtMillis()), 0));
+      long reportFlag = toFlag.applyAsLong(source.lastReportAtMillis());
+      sources.add(new SourceFacts(source.scope(), source.source(), reportFlag, claims));
     }
     return facts.withSources(sources).withDrops(List.of());
   }

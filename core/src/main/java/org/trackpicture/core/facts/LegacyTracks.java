@@ -9,7 +9,6 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.ShardRecord.StoredKey;
 import org.trackpicture.core.ownership.LogBatch;
 import org.trackpicture.core.track.Affiliation;
-import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Decisions;
@@ -154,7 +153,7 @@ public final class LegacyTracks {
           && event.getStatedAtMillis() == UNDATED_MILLIS) {
         facts =
             facts
-                .withEvents(facts.events().stream().filter(other -> !other.equals(event)).toList())
+                .selectEvents(other -> !other.equals(event))
                 .joinFacts(createCancellation(clusterTimeMillis, event.receipts().firstMillis()));
       }
     }
@@ -201,22 +200,13 @@ public final class LegacyTracks {
     }
     TrackFacts facts = TrackFacts.deriveFacts(state, settings);
     if (isUndatedDrop) {
-      facts =
-          facts
-              .expireAlerts(Long.MAX_VALUE)
-              .joinFacts(
-                  RequestFacts.createDropFacts(
-                      false,
-                      Math.max(clusterTimeMillis, facts.getLastReportMillis()),
-                      Origin.NONE));
+      long droppedAtMillis = Math.max(clusterTimeMillis, facts.getLastReportMillis());
+      facts = facts.expireAlerts(Long.MAX_VALUE).joinFacts(createDrop(droppedAtMillis));
     } else if (facts.events().stream()
         .anyMatch(event -> event.getStatedAtMillis() == UNDATED_MILLIS)) {
       facts =
           facts
-              .withEvents(
-                  facts.events().stream()
-                      .filter(event -> event.getStatedAtMillis() != UNDATED_MILLIS)
-                      .toList())
+              .selectEvents(event -> event.getStatedAtMillis() != UNDATED_MILLIS)
               .joinFacts(
                   createStaleMark(
                       UNDATED_MILLIS + 1,
@@ -393,12 +383,8 @@ public final class LegacyTracks {
                 ? Math.max(
                     namedAtMillis, Math.min(getDrop().decidedAtMillis(), statedAtMillis - 1) + 1)
                 : statedAtMillis;
-        facts =
-            facts.joinFacts(
-                TrackFacts.ofSource(
-                    source,
-                    isName ? reportedAtMillis : 0,
-                    List.of(new Claim(field, value, timeMillis, SENIOR_MILLIS))));
+        List<Claim> claims = List.of(new Claim(field, value, timeMillis, SENIOR_MILLIS));
+        facts = facts.joinFacts(TrackFacts.ofSource(source, isName ? reportedAtMillis : 0, claims));
 
         if (field == Field.LABEL
             && namedAtMillis == 0
@@ -411,12 +397,8 @@ public final class LegacyTracks {
       }
       Object disputed = conflict == null ? null : conflict.description().getValue(field);
       if (conflict != null && disputed != null) {
-        facts =
-            facts.joinFacts(
-                TrackFacts.ofSource(
-                    conflict.source(),
-                    0,
-                    List.of(new Claim(field, disputed, statedAtMillis, JUNIOR_MILLIS))));
+        Claim claim = new Claim(field, disputed, statedAtMillis, JUNIOR_MILLIS);
+        facts = facts.joinFacts(TrackFacts.ofSource(conflict.source(), 0, List.of(claim)));
       }
     }
     return isShared
@@ -456,13 +438,9 @@ public final class LegacyTracks {
               Math.max(dropMillis, minMillis),
               decisions.dropOrigin());
     } else if (isDropped && hasAlertType && isWithdrawn) {
-      facts = RequestFacts.createDropFacts(false, minMillis, Origin.NONE);
+      facts = createDrop(minMillis);
     } else if (dropMillis != 0) {
-      facts =
-          RequestFacts.createDropFacts(
-              false,
-              Math.min(dropMillis, Math.max(observedAtMillis, enteredAtMillis) - 1),
-              Origin.NONE);
+      facts = createDrop(Math.min(dropMillis, Math.max(observedAtMillis, enteredAtMillis) - 1));
     }
     long withdrawnAtMillis = withdrawal.decidedAtMillis();
     if (hasAlertType && !isWithdrawn) {
@@ -487,6 +465,10 @@ public final class LegacyTracks {
                 settings));
   }
 
+  private static TrackFacts createDrop(long droppedAtMillis) {
+    return RequestFacts.createDropFacts(false, droppedAtMillis, Origin.NONE);
+  }
+
   private static TrackFacts createStaleMark(long statedAtMillis, long untilMillis) {
     return createRemoval(Event.Type.STALE_MARK, statedAtMillis, statedAtMillis, untilMillis);
   }
@@ -508,21 +490,15 @@ public final class LegacyTracks {
 
   private TrackFacts createAlert(String cotType, boolean hasEnded) {
     long statedAtMillis = alertedAtMillis != 0 ? alertedAtMillis : observedAtMillis;
-    return TrackFacts.NONE.withEvents(
-        List.of(
-            new Event(
-                new Event.Key(
-                    Scope.OWN,
-                    Event.Type.ALERT,
-                    AlertKind.fromCotType(cotType),
-                    statedAtMillis,
-                    RequestFacts.hashContent(cotType, observation)),
-                List.of(sources.get(FIELDS.indexOf(Field.COT_TYPE))),
-                new Event.Receipts(statedAtMillis, 0),
-                validUntilMillis != 0
-                    ? validUntilMillis
-                    : observedAtMillis + settings.getLifetimeMillis(quality),
-                hasEnded,
-                new Event.Content(cotType, quality.cotDetail(), quality.validitySeconds()))));
+    return TrackFacts.NONE.joinEvent(
+        new Event(
+            RequestFacts.createAlertKey(Scope.OWN, cotType, statedAtMillis, observation),
+            List.of(sources.get(FIELDS.indexOf(Field.COT_TYPE))),
+            new Event.Receipts(statedAtMillis, 0),
+            validUntilMillis != 0
+                ? validUntilMillis
+                : observedAtMillis + settings.getLifetimeMillis(quality),
+            hasEnded,
+            new Event.Content(cotType, quality.cotDetail(), quality.validitySeconds())));
   }
 }

@@ -15,6 +15,7 @@ import org.trackpicture.core.facts.ShardRecord.HiddenFacts;
 import org.trackpicture.core.facts.ShardRecord.Relocation;
 import org.trackpicture.core.facts.ShardRecord.Restatement;
 import org.trackpicture.core.facts.ShardRecord.StoredKey;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.Hashes;
@@ -47,12 +48,10 @@ public final class MemberState {
   /** A forced recovery can have lost the hidden facts, so it assumes no repetitions. */
   static TrackFacts expandFacts(
       @Nullable StoredFacts hidden, TrackState version, Precision precision) {
+    Attributes attributes = version.attributes();
     return hidden != null
         ? hidden.expandFacts(version, precision, true)
-        : version
-            .attributes()
-            .facts()
-            .expandFacts(version, precision, !version.attributes().isUnconfirmed());
+        : attributes.facts().expandFacts(version, precision, !attributes.isUnconfirmed());
   }
 
   @Nullable StoredFacts getHiddenFacts(String trackId) {
@@ -85,15 +84,7 @@ public final class MemberState {
   /** A standby has hidden facts of no more tracks than its owner, so it finds the same id. */
   Restatement shortenId(Restatement change) {
     int idHash = hashId(change.trackId());
-    return !findHiddenId(idHash).equals(change.trackId())
-        ? change
-        : new Restatement(
-            "",
-            idHash,
-            change.sourceIndex(),
-            change.fieldMask(),
-            change.timeMillis(),
-            change.isReport());
+    return findHiddenId(idHash).equals(change.trackId()) ? change.withIdHash(idHash) : change;
   }
 
   @Nullable Relocation getRelocation(String trackId) {
@@ -109,8 +100,7 @@ public final class MemberState {
   }
 
   Floors getFloors() {
-    return new Floors(
-        floors.keyMillis(), Math.max(floors.collectedMillis(), collectedIds.getEvictedMillis()));
+    return floors.raiseTo(0, collectedIds.getEvictedMillis());
   }
 
   /** Evicts the keys that are past their retention, and returns the number that remain. */
@@ -126,17 +116,7 @@ public final class MemberState {
   /** Starts the retention of the keys that were stored without a time. */
   public void dateKeys(long clusterTimeMillis) {
     keysById.replaceAll(
-        (id, key) ->
-            key.decidedAtMillis() != 0
-                ? key
-                : new StoredKey(
-                    id,
-                    clusterTimeMillis,
-                    key.version(),
-                    key.epoch(),
-                    key.ownerId(),
-                    key.isSuperseded(),
-                    key.omitsPosition()));
+        (id, key) -> key.decidedAtMillis() != 0 ? key : key.withTime(clusterTimeMillis));
   }
 
   /**
@@ -144,7 +124,7 @@ public final class MemberState {
    */
   public void discardKeys(long clusterTimeMillis) {
     keysById.clear();
-    floors = new Floors(Math.max(floors.keyMillis(), clusterTimeMillis), floors.collectedMillis());
+    floors = floors.raiseTo(clusterTimeMillis, 0);
   }
 
   /** {@code findTrack} returns the latest version of a track. */
@@ -179,11 +159,10 @@ public final class MemberState {
     List<SourceFacts> sources = new ArrayList<>(facts.sources());
     for (Restatement part : restatements) {
       if (part.sourceIndex() < sources.size()) {
+        SourceFacts source = sources.get(part.sourceIndex());
         sources.set(
             part.sourceIndex(),
-            sources
-                .get(part.sourceIndex())
-                .restateClaims(part.fieldMask(), part.timeMillis(), part.isReport()));
+            source.restateClaims(part.fieldMask(), part.timeMillis(), part.isReport()));
       }
     }
     return StoredFacts.of(facts.withSources(List.copyOf(sources)), base.observationTime());
@@ -218,10 +197,7 @@ public final class MemberState {
       }
     }
     Floors other = ShardRecords.findFloors(snapshot);
-    floors =
-        new Floors(
-            Math.max(floors.keyMillis(), other.keyMillis()),
-            Math.max(floors.collectedMillis(), other.collectedMillis()));
+    floors = floors.raiseTo(other.keyMillis(), other.collectedMillis());
   }
 
   /**

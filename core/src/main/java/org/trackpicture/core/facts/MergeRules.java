@@ -67,7 +67,7 @@ final class MergeRules {
           ? null
           : createRefusal("track_id " + held.id() + " is not an alias");
     }
-    MergeState active = MergedFacts.findActiveMerge(facts, "");
+    MergeState active = MergedFacts.findActiveMerge(facts);
     if (active == null) {
       return held.dropped() ? RequestLimits.refuseUnknownTrack(held.id()) : null;
     }
@@ -78,7 +78,7 @@ final class MergeRules {
 
   /** Returns the merge that {@code request} decides, or null if another decision outranks it. */
   static @Nullable MergeState decideMerge(Request.Merge request, TrackFacts facts, long nowMillis) {
-    MergeState active = MergedFacts.findActiveMerge(facts, "");
+    MergeState active = MergedFacts.findActiveMerge(facts);
     MergeState latest =
         getOwnMerges(facts).max(Comparator.comparingLong(MergeState::startedAtMillis)).orElse(null);
     if (request.isAutomatic()
@@ -164,22 +164,15 @@ final class MergeRules {
     TrackFacts ending = TrackFacts.NONE;
     for (MergeState merge : facts.merges()) {
       if (merge.aliasId().isEmpty()) {
-        MergeState ended =
-            new MergeState(
-                merge.primaryId(),
-                merge.startedAtMillis() + 1,
-                Phase.SEPARATED,
-                Origin.NONE,
-                false);
-        ending = ending.joinFacts(TrackFacts.NONE.withMerges(List.of(ended)));
+        long timeMillis = merge.startedAtMillis() + 1;
+        ending =
+            ending.joinMerge(
+                new MergeState(merge.primaryId(), timeMillis, Phase.SEPARATED, Origin.NONE, false));
       } else if (merge.primaryId().isEmpty() && merge.isActive()) {
         Amendments inherited =
             new Amendments(new Scope("", merge.aliasId()), TrackView.selectAmendments(facts));
-        ending =
-            ending.joinFacts(
-                TrackFacts.NONE
-                    .withMerges(List.of(merge.withPhase(Phase.SEPARATING)))
-                    .withAmendments(List.of(inherited)));
+        ending = ending.joinFacts(TrackFacts.NONE.withAmendments(List.of(inherited)));
+        ending = ending.joinMerge(merge.withPhase(Phase.SEPARATING));
       }
     }
     return ending;

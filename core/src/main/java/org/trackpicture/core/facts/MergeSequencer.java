@@ -9,16 +9,7 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
 /** Gives each change of a merge a version, which carries all facts of its track. */
-final class MergeSequencer {
-  private final ClusterSettings settings;
-  private final Admission admission;
-  private final VersionWriter versions;
-
-  MergeSequencer(ClusterSettings settings, Admission admission, VersionWriter versions) {
-    this.settings = settings;
-    this.admission = admission;
-    this.versions = versions;
-  }
+record MergeSequencer(ClusterSettings settings, Admission admission, VersionWriter versions) {
 
   /** {@code request} is a {@link Request.Merge} or a {@link Request.MergeStep}. */
   Result sequenceRequest(Request request, TrackState held, long nowMillis) {
@@ -36,7 +27,7 @@ final class MergeSequencer {
   private Result sequenceDecision(
       Request.Merge request, TrackState held, TrackFacts facts, long nowMillis) {
     if (MergeRules.isInForce(request, facts)) {
-      return new Result.Saved(held.version(), held.epoch(), held.ownerId(), 0);
+      return held.toSaved();
     }
     Result refusal = MergeRules.checkDecision(request, held, facts);
     if (refusal != null) {
@@ -44,7 +35,7 @@ final class MergeSequencer {
     }
     MergeState merge = MergeRules.decideMerge(request, facts, nowMillis);
     if (merge == null) {
-      return VersionWriter.createSuperseded(held);
+      return held.toSuperseded();
     }
     TrackFacts added =
         held.attributes().findPrimaryId() == null ? TrackFacts.NONE : request.aliasFacts();
@@ -60,7 +51,7 @@ final class MergeSequencer {
             && held.attributes().findPrimaryId() != null
             && settings.getLastExpiryMillis(held) < nowMillis;
     if (copy == null ? isAtAlias : copy.includesMerge(step.merge()) && !isRenewal) {
-      return VersionWriter.createSuperseded(held);
+      return held.toSuperseded();
     }
     Result refusal = isAtAlias ? null : MergeRules.checkTransfer(step, held, facts, settings);
     return refusal != null ? refusal : joinStep(step, held, facts, nowMillis);
@@ -83,9 +74,7 @@ final class MergeSequencer {
     TrackFacts facts =
         FactLimits.limitFacts(
             MergedFacts.keepOwnPosition(heldFacts, heldFacts.joinFacts(added)), settings);
-    TrackState contents =
-        TrackVersions.createContents(
-            held.id(), held, facts, TrackView.computeView(facts, settings), settings);
+    TrackState contents = TrackVersions.createContents(held.id(), held, facts, settings);
     if (contents.attributes().findPrimaryId() != null) {
       // The tombstone of an alias lasts for as long as its owner renews it.
       contents =

@@ -74,25 +74,16 @@ public record MergeState(
         phase.compareTo(other.phase) >= 0 ? phase : other.phase,
         origin.compareTo(other.origin) >= 0 ? origin : other.origin,
         isSeparatedByOperator || other.isSeparatedByOperator,
-        primaryPosition == null || other.primaryPosition == null
-            ? (primaryPosition == null ? other.primaryPosition : primaryPosition)
-            : primaryPosition.joinPosition(other.primaryPosition));
+        Position.joinPositions(primaryPosition, other.primaryPosition));
   }
 
   public MergeState withPhase(Phase newPhase) {
-    return new MergeState(
-        aliasId,
-        primaryId,
-        startedAtMillis,
-        newPhase,
-        origin,
-        isSeparatedByOperator,
-        primaryPosition);
+    return withProgress(newPhase, primaryPosition);
   }
 
-  MergeState withPrimaryPosition(@Nullable Position position) {
+  MergeState withProgress(Phase newPhase, @Nullable Position position) {
     return new MergeState(
-        aliasId, primaryId, startedAtMillis, phase, origin, isSeparatedByOperator, position);
+        aliasId, primaryId, startedAtMillis, newPhase, origin, isSeparatedByOperator, position);
   }
 
   /** Returns this copy of the track {@code fromId} as the track {@code toId} holds it. */

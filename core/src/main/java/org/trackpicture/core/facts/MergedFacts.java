@@ -1,6 +1,7 @@
 package org.trackpicture.core.facts;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -26,9 +27,9 @@ public final class MergedFacts {
     return findMerge(facts, held -> MergeState.KEY_ORDER.compare(held, merge) == 0);
   }
 
-  /** Returns the active merge of {@code aliasId}, which is empty for the track's own id. */
-  public static @Nullable MergeState findActiveMerge(TrackFacts facts, String aliasId) {
-    return findMerge(facts, merge -> merge.aliasId().equals(aliasId) && merge.isActive());
+  /** Returns the active merge of the track's own id. */
+  public static @Nullable MergeState findActiveMerge(TrackFacts facts) {
+    return findMerge(facts, merge -> merge.aliasId().isEmpty() && merge.isActive());
   }
 
   private static @Nullable MergeState findMerge(TrackFacts facts, Predicate<MergeState> filter) {
@@ -42,7 +43,7 @@ public final class MergedFacts {
 
   /** Returns the id that takes the requests of this track, or null if it takes them itself. */
   public static @Nullable String findPrimaryId(TrackFacts facts) {
-    MergeState merge = facts.merges().isEmpty() ? null : findActiveMerge(facts, "");
+    MergeState merge = findActiveMerge(facts);
     return merge != null && merge.phase() == Phase.MERGED ? merge.primaryId() : null;
   }
 
@@ -84,7 +85,7 @@ public final class MergedFacts {
       return facts;
     }
     List<Event> events = new ArrayList<>();
-    List<Event> expiredEvents = new AlertOrder(facts).expireEndedAlerts();
+    List<Event> expiredEvents = new AlertOrder(facts).expireEndedAlerts().events();
     for (int index = 0; index < expiredEvents.size(); index++) {
       Event event = expiredEvents.get(index);
       String aliasId = event.key().scope().trackId();
@@ -180,7 +181,7 @@ public final class MergedFacts {
             .map(
                 merge ->
                     merge.primaryId().isEmpty() && merge.isActive()
-                        ? merge.withPrimaryPosition(own)
+                        ? merge.withProgress(merge.phase(), own)
                         : merge)
             .toList());
   }
@@ -190,7 +191,7 @@ public final class MergedFacts {
     return facts.merges().isEmpty()
         ? facts
         : facts.withMerges(
-            facts.merges().stream().map(merge -> merge.withPrimaryPosition(null)).toList());
+            facts.merges().stream().map(merge -> merge.withProgress(merge.phase(), null)).toList());
   }
 
   private static boolean holdsFacts(MergeState merge) {
@@ -216,18 +217,15 @@ public final class MergedFacts {
     }
     Predicate<String> isOfAlias = id -> leadsTo(facts, id, aliasId, MergedFacts::holdsFacts);
     // A removal of the merged track has applied to the alias too.
-    return moveFacts(
-            selectFacts(facts.withEvents(new AlertOrder(facts).expireEndedAlerts()), isOfAlias),
-            primary.id(),
-            aliasId)
-        .joinFacts(
-            TrackFacts.NONE
-                .withDrops(
-                    facts.drops().stream()
-                        .filter(drop -> drop.scope().equals(Scope.OWN) && drop.isByOperator())
-                        .filter(drop -> drop.droppedAtMillis() > merge.startedAtMillis())
-                        .toList())
-                .withAmendments(selectClearings(facts, merge.startedAtMillis())));
+    TrackFacts stated = selectFacts(new AlertOrder(facts).expireEndedAlerts(), isOfAlias);
+    List<Drop> drops =
+        facts.drops().stream()
+            .filter(drop -> drop.scope().equals(Scope.OWN) && drop.isByOperator())
+            .filter(drop -> drop.droppedAtMillis() > merge.startedAtMillis())
+            .toList();
+    List<Amendments> clearings = selectClearings(facts, merge.startedAtMillis());
+    return moveFacts(stated, primary.id(), aliasId)
+        .joinFacts(TrackFacts.NONE.withDrops(drops).withAmendments(clearings));
   }
 
   /** An operator who has cleared a value of the merged track has also cleared that of the alias. */
@@ -260,15 +258,18 @@ public final class MergedFacts {
 
   private static TrackFacts selectFacts(
       TrackFacts facts, Predicate<String> idFilter, Predicate<MergeState> mergeFilter) {
+    return selectScopes(facts, scope -> idFilter.test(scope.trackId()))
+        .withMerges(facts.merges().stream().filter(mergeFilter).toList());
+  }
+
+  static TrackFacts selectScopes(TrackFacts facts, Predicate<Scope> filter) {
     return new TrackFacts(
         facts.position(),
-        facts.sources().stream().filter(fact -> idFilter.test(fact.scope().trackId())).toList(),
-        facts.amendments().stream().filter(fact -> idFilter.test(fact.scope().trackId())).toList(),
-        facts.drops().stream().filter(fact -> idFilter.test(fact.scope().trackId())).toList(),
-        facts.events().stream()
-            .filter(fact -> idFilter.test(fact.key().scope().trackId()))
-            .toList(),
-        facts.merges().stream().filter(mergeFilter).toList());
+        facts.sources().stream().filter(fact -> filter.test(fact.scope())).toList(),
+        facts.amendments().stream().filter(fact -> filter.test(fact.scope())).toList(),
+        facts.drops().stream().filter(fact -> filter.test(fact.scope())).toList(),
+        facts.events().stream().filter(fact -> filter.test(fact.key().scope())).toList(),
+        facts.merges());
   }
 
   /** Returns the {@code facts} of the track {@code fromId} as the track {@code toId} holds them. */
@@ -280,46 +281,20 @@ public final class MergedFacts {
             Scope.qualifySource(source, MergeState.moveId(Scope.getAliasId(source), fromId, toId));
     Position position = facts.position();
     return new TrackFacts(
-        position == null
-            ? null
-            : new Position(
-                position.observation(),
-                position.quality(),
-                moveSource.apply(position.source()),
-                position.enteredAtMillis(),
-                position.hasFix()),
-        facts.sources().stream()
-            .map(
-                fact ->
-                    new SourceFacts(
-                        moveScope.apply(fact.scope()),
-                        moveSource.apply(fact.source()),
-                        fact.lastReportAtMillis(),
-                        fact.claims()))
-            .sorted(SourceFacts.KEY_ORDER)
-            .toList(),
-        facts.amendments().stream()
-            .map(fact -> new Amendments(moveScope.apply(fact.scope()), fact.decisions()))
-            .sorted(Amendments.KEY_ORDER)
-            .toList(),
-        facts.drops().stream()
-            .map(
-                fact ->
-                    new Drop(
-                        moveScope.apply(fact.scope()),
-                        fact.isByOperator(),
-                        fact.droppedAtMillis(),
-                        fact.origin(),
-                        fact.isDeferred()))
-            .sorted(Drop.KEY_ORDER)
-            .toList(),
-        facts.events().stream()
-            .map(event -> event.moveEvent(moveScope, moveSource))
-            .sorted(Event.KEY_ORDER)
-            .toList(),
-        facts.merges().stream()
-            .map(merge -> merge.moveMerge(fromId, toId))
-            .sorted(MergeState.KEY_ORDER)
-            .toList());
+        position == null ? null : position.withSource(moveSource.apply(position.source())),
+        mapSorted(
+            facts.sources(), fact -> fact.moveSource(moveScope, moveSource), SourceFacts.KEY_ORDER),
+        mapSorted(
+            facts.amendments(),
+            fact -> new Amendments(moveScope.apply(fact.scope()), fact.decisions()),
+            Amendments.KEY_ORDER),
+        mapSorted(facts.drops(), drop -> drop.moveDrop(moveScope), Drop.KEY_ORDER),
+        mapSorted(facts.events(), event -> event.moveEvent(moveScope, moveSource), Event.KEY_ORDER),
+        mapSorted(facts.merges(), merge -> merge.moveMerge(fromId, toId), MergeState.KEY_ORDER));
+  }
+
+  private static <T> List<T> mapSorted(
+      List<T> facts, UnaryOperator<T> mapper, Comparator<T> order) {
+    return facts.stream().map(mapper).sorted(order).toList();
   }
 }

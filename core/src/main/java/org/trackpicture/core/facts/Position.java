@@ -1,6 +1,7 @@
 package org.trackpicture.core.facts;
 
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.wire.Interned;
@@ -26,8 +27,15 @@ public record Position(
   private static final Comparator<Position> TOTAL_ORDER =
       TIME_ORDER.thenComparing(Position::toString);
 
-  Position joinPosition(Position other) {
-    return equals(other) || TOTAL_ORDER.compare(this, other) >= 0 ? this : other;
+  static @Nullable Position joinPositions(@Nullable Position first, @Nullable Position second) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
+    }
+    return first.equals(second) || TOTAL_ORDER.compare(first, second) >= 0 ? first : second;
+  }
+
+  Position withSource(String newSource) {
+    return new Position(observation, quality, newSource, enteredAtMillis, hasFix);
   }
 
   public Position withObservation(Observation newObservation, Quality newQuality) {

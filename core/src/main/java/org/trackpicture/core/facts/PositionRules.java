@@ -218,13 +218,7 @@ final class PositionRules {
   }
 
   private boolean isReachable(TrackState held, Domain domain, Request.Report report) {
-    return Kinematics.isReachable(
-        precision,
-        domain,
-        held.observation(),
-        held.attributes().quality(),
-        report.observation(),
-        report.quality());
+    return Kinematics.isReachable(held, domain, report.observation(), report.quality(), precision);
   }
 
   /** Counts {@code report}, unless it is a repetition, and returns whether enough reports agree. */

@@ -101,11 +101,9 @@ public final class RequestFacts {
   private static TrackFacts createAlertFacts(Request.Report alert, ClusterSettings settings) {
     Request.Report dated = dateAlert(alert, settings);
     long timeMillis = dated.getTimeMillis(settings.precision());
-    return createReportFacts(dated, timeMillis, 0)
-        .withEvents(
-            List.of(
-                createAlert(
-                    alert, alert.getTimeMillis(settings.precision()), timeMillis, settings)));
+    Event event =
+        createAlert(alert, alert.getTimeMillis(settings.precision()), timeMillis, settings);
+    return createReportFacts(dated, timeMillis, 0).joinEvent(event);
   }
 
   private static Event createAlert(
@@ -113,12 +111,8 @@ public final class RequestFacts {
     String cotType = Objects.requireNonNull(alert.description().cotType());
 
     return new Event(
-        new Event.Key(
-            Scope.ofSource(alert.source()),
-            Event.Type.ALERT,
-            AlertKind.fromCotType(cotType),
-            statedAtMillis,
-            hashContent(cotType, alert.observation())),
+        createAlertKey(
+            Scope.ofSource(alert.source()), cotType, statedAtMillis, alert.observation()),
         List.of(alert.source()),
         createReceipts(alert.receipt(), statedAtMillis),
         startMillis + getAlertLifetimeMillis(alert, settings),
@@ -126,9 +120,12 @@ public final class RequestFacts {
         new Event.Content(cotType, alert.quality().cotDetail(), alert.quality().validitySeconds()));
   }
 
-  static long hashContent(String cotType, Observation observation) {
+  static Event.Key createAlertKey(
+      Scope scope, String cotType, long statedAtMillis, Observation observation) {
     long hash = Hashes.combineHashes(Hashes.hashText(cotType), observation.latitude());
-    return Hashes.combineHashes(hash, observation.longitude()) >>> Integer.SIZE;
+    hash = Hashes.combineHashes(hash, observation.longitude()) >>> Integer.SIZE;
+    return new Event.Key(
+        scope, Event.Type.ALERT, AlertKind.fromCotType(cotType), statedAtMillis, hash);
   }
 
   static long getAlertLifetimeMillis(Request.Report alert, ClusterSettings settings) {
@@ -195,8 +192,7 @@ public final class RequestFacts {
     long statedMillis = withdrawal.timeMillis();
     Event.Key key = new Event.Key(scope, type, withdrawal.alertKind(), statedMillis, 0);
     Event.Receipts receipts = createReceipts(withdrawal.receipt(), statedMillis);
-    return facts.withEvents(
-        List.of(Event.createRemoval(key, withdrawal.source(), receipts, timeMillis)));
+    return facts.joinEvent(Event.createRemoval(key, withdrawal.source(), receipts, timeMillis));
   }
 
   static List<Event> createDropEvents(Collection<AlertKind> shownAlerts, long timeMillis) {

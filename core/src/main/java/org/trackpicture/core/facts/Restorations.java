@@ -39,13 +39,10 @@ public final class Restorations {
       @Nullable TrackState present,
       ClusterSettings settings,
       long clusterTimeMillis) {
+    Request.Restoration restoration = new Request.Restoration(earlier);
     Joined joined =
         joinStates(
-            new Request.Restoration(earlier),
-            present,
-            deriveFacts(present, settings),
-            settings,
-            clusterTimeMillis);
+            restoration, present, deriveFacts(present, settings), settings, clusterTimeMillis);
     return joined == null || joined.contents().equals(present) ? null : joined.contents();
   }
 
@@ -56,13 +53,8 @@ public final class Restorations {
       ClusterSettings settings,
       long clusterTimeMillis) {
     TrackFacts presentFacts = deriveFacts(present, settings);
-    if (joinStates(
-            new Request.Restoration(restoration.state()),
-            present,
-            presentFacts,
-            settings,
-            clusterTimeMillis)
-        != null) {
+    Request.Restoration carried = new Request.Restoration(restoration.state());
+    if (joinStates(carried, present, presentFacts, settings, clusterTimeMillis) != null) {
       return true;
     }
     // A version does not carry the times of repetitions, so only their effect can be compared.
@@ -175,11 +167,8 @@ public final class Restorations {
 
   private static TrackFacts expireNewAlerts(
       TrackFacts restored, TrackFacts presentFacts, long nowMillis) {
-    List<Event> newEvents =
-        restored.events().stream()
-            .filter(event -> !presentFacts.containsEvent(event.key()))
-            .toList();
-    return restored.joinFacts(TrackFacts.NONE.withEvents(newEvents).expireAlerts(nowMillis));
+    TrackFacts added = restored.selectEvents(event -> !presentFacts.containsEvent(event.key()));
+    return restored.joinFacts(TrackFacts.NONE.withEvents(added.events()).expireAlerts(nowMillis));
   }
 
   private static boolean hasNoOtherAlert(TrackView view, TrackState expired) {

@@ -77,13 +77,13 @@ public final class Sequencer {
     admission = new Admission(settings, batch, history);
     TrackQuota quota = new TrackQuota(settings, log, freePictureTrackCount);
     versions = new VersionWriter(settings, batch, quota, admission, ownerId);
-    versions.setEpoch(epoch);
+    versions.epoch = epoch;
     expiry = new TrackExpiry(settings, versions);
     merges = new MergeSequencer(settings, admission, versions);
   }
 
   public void setEpoch(int newEpoch) {
-    versions.setEpoch(newEpoch);
+    versions.epoch = newEpoch;
   }
 
   /** Returns the result that holds once the log is saved, with a {@code savedAtMillis} of 0. */
@@ -185,7 +185,7 @@ public final class Sequencer {
     if (!(result instanceof Result.Saved saved)) {
       TrackState state = log.getTrack(request.trackId());
       return result instanceof Result.Superseded && state != null && isInForce(request, state)
-          ? new Result.Saved(state.version(), state.epoch(), state.ownerId(), 0)
+          ? state.toSaved()
           : result;
     }
     TrackState state = Objects.requireNonNull(log.getTrack(request.trackId()));
@@ -200,12 +200,12 @@ public final class Sequencer {
         && FederatedFacts.hasFederate(state.attributes().facts().explicitFacts())
         && state.dropped() == held.dropped()
         && state.attributes().view().equals(held.attributes().view())) {
-      return VersionWriter.createSuperseded(state);
+      return state.toSuperseded();
     }
     // A request that precedes a removal can end an alert, and so make a tombstone.
     if ((request instanceof Request.Report || request instanceof Request.ManualEntry)
         && state.dropped()) {
-      return VersionWriter.createSuperseded(state);
+      return state.toSuperseded();
     }
     return report == null || AccuracyRounding.canRoundTo(report, state.observation(), precision)
         ? saved
@@ -247,7 +247,7 @@ public final class Sequencer {
     }
     if (!attributes.source().equals(report.source())) {
       return verdict.outcome() == Outcome.KEEPS && batch.tryRestateReport(report)
-          ? VersionWriter.createSuperseded(held)
+          ? held.toSuperseded()
           : null;
     }
     Position position = verdict.position();
@@ -260,7 +260,7 @@ public final class Sequencer {
     }
     long time = held.observation().time();
     return report.observation().time() <= time && stored.observationTime() < time
-        ? VersionWriter.createSuperseded(held)
+        ? held.toSuperseded()
         : null;
   }
 
@@ -274,7 +274,7 @@ public final class Sequencer {
       facts = facts.withPosition(createPlaceholder(facts));
     }
     if (held != null && facts.equals(heldFacts)) {
-      return VersionWriter.createSuperseded(held);
+      return held.toSuperseded();
     }
     facts = FactLimits.limitFacts(MergedFacts.keepOwnPosition(heldFacts, facts), settings);
     TrackView view = TrackView.computeView(facts, settings);
@@ -339,7 +339,7 @@ public final class Sequencer {
     long observedAtMillis = precision.toMillis(earlier.observation().time());
     if (joined == null) {
       return held != null
-          ? VersionWriter.createSuperseded(held)
+          ? held.toSuperseded()
           : Template.OLD_OBSERVATION.createRefusal(
               RefusalReason.TOO_OLD,
               observedAtMillis,
@@ -370,9 +370,7 @@ public final class Sequencer {
     }
     batch.setFacts(contents, joined.facts());
     batch.addBarrier();
-    return contents.equals(held)
-        ? VersionWriter.createSuperseded(held)
-        : versions.appendVersion(held, contents);
+    return contents.equals(held) ? held.toSuperseded() : versions.appendVersion(held, contents);
   }
 
   /**
@@ -381,7 +379,7 @@ public final class Sequencer {
    */
   private Result overrideVersion(TrackState spurious, @Nullable TrackState held) {
     if (held != null && (held.version() > spurious.version() || held.equals(spurious))) {
-      return VersionWriter.createSuperseded(held);
+      return held.toSuperseded();
     }
     return versions.appendVersion(
         held,

@@ -35,7 +35,11 @@ public sealed interface ShardRecord {
    */
   record Restatement(
       String trackId, int idHash, int sourceIndex, int fieldMask, long timeMillis, boolean isReport)
-      implements ShardRecord {}
+      implements ShardRecord {
+    Restatement withIdHash(int hash) {
+      return new Restatement("", hash, sourceIndex, fieldMask, timeMillis, isReport);
+    }
+  }
 
   /**
    * Consecutive reports that agree with each other, but not with the position at {@code heldTime}.
@@ -54,11 +58,15 @@ public sealed interface ShardRecord {
       boolean isSuperseded,
       boolean omitsPosition)
       implements ShardRecord {
+    StoredKey withTime(long timeMillis) {
+      return new StoredKey(id, timeMillis, version, epoch, ownerId, isSuperseded, omitsPosition);
+    }
+
     /** Returns the result of a repetition, with a {@code savedAtMillis} of 0. */
     Result toResult() {
       return isSuperseded
-          ? new Result.Superseded(version, epoch, ownerId, decidedAtMillis)
-          : new Result.Saved(version, epoch, ownerId, 0, omitsPosition, decidedAtMillis);
+          ? new Result.Superseded(version, epoch, ownerId, decidedAtMillis, "")
+          : new Result.Saved(version, epoch, ownerId, 0, omitsPosition, decidedAtMillis, "");
     }
   }
 
@@ -66,7 +74,12 @@ public sealed interface ShardRecord {
   record CollectedId(long idHash, long timeMillis) implements ShardRecord {}
 
   /** The times up to which the tables of keys and of collected ids can lack entries, or 0. */
-  record Floors(long keyMillis, long collectedMillis) implements ShardRecord {}
+  record Floors(long keyMillis, long collectedMillis) implements ShardRecord {
+    Floors raiseTo(long minKeyMillis, long minCollectedMillis) {
+      return new Floors(
+          Math.max(keyMillis, minKeyMillis), Math.max(collectedMillis, minCollectedMillis));
+    }
+  }
 
   /**
    * Names the request that made a version without moving its track, so that a retry gets the same

@@ -36,15 +36,9 @@ public final class ShardRecords {
             record instanceof StoredKey
                 || record instanceof CollectedId
                 || record instanceof Floors);
-    Floors held = findFloors(snapshot);
-    Floors floors =
-        new Floors(
-            Math.max(
-                held.keyMillis(),
-                addNewest(snapshot, StoredKey.class, StoredKey::decidedAtMillis, records)),
-            Math.max(
-                held.collectedMillis(),
-                addNewest(snapshot, CollectedId.class, CollectedId::timeMillis, records)));
+    long keyMillis = addNewest(snapshot, StoredKey.class, StoredKey::decidedAtMillis, records);
+    long collectedMillis = addNewest(snapshot, CollectedId.class, CollectedId::timeMillis, records);
+    Floors floors = findFloors(snapshot).raiseTo(keyMillis, collectedMillis);
     if (!floors.equals(MemberState.NO_FLOORS)) {
       records.add(floors);
     }

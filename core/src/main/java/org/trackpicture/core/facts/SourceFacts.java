@@ -3,6 +3,7 @@ package org.trackpicture.core.facts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.wire.Interned;
@@ -30,6 +31,11 @@ public record SourceFacts(
         source,
         Math.max(lastReportAtMillis, other.lastReportAtMillis),
         TrackFacts.joinLists(claims, other.claims, Claim.KEY_ORDER, Claim::joinClaim));
+  }
+
+  SourceFacts moveSource(UnaryOperator<Scope> moveScope, UnaryOperator<String> moveName) {
+    return new SourceFacts(
+        moveScope.apply(scope), moveName.apply(source), lastReportAtMillis, claims);
   }
 
   public @Nullable Claim findClaim(Field field) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Decisions;
@@ -41,9 +42,7 @@ public record TrackFacts(
 
   public TrackFacts joinFacts(TrackFacts other) {
     return new TrackFacts(
-        position == null || other.position == null
-            ? (position == null ? other.position : position)
-            : position.joinPosition(other.position),
+        Position.joinPositions(position, other.position),
         joinLists(sources, other.sources, SourceFacts.KEY_ORDER, SourceFacts::joinSource),
         joinLists(amendments, other.amendments, Amendments.KEY_ORDER, Amendments::joinAmendments),
         joinLists(drops, other.drops, Drop.KEY_ORDER, Drop::joinDrop),
@@ -154,8 +153,8 @@ public record TrackFacts(
   private TrackFacts joinDrops(Predicate<Drop> filter, boolean isDeferred, TrackFacts base) {
     return drops.stream()
         .filter(filter)
-        .map(drop -> NONE.withDrops(List.of(drop.withDeferred(isDeferred))))
-        .reduce(base, TrackFacts::joinFacts);
+        .map(drop -> drop.withDeferred(isDeferred))
+        .reduce(base, TrackFacts::joinDrop, TrackFacts::joinFacts);
   }
 
   /**
@@ -194,14 +193,28 @@ public record TrackFacts(
    * Returns these facts with the end of each alert that is valid for less than {@code timeMillis}.
    */
   public TrackFacts expireAlerts(long timeMillis) {
-    return withEvents(
-        events.stream()
-            .map(
-                event ->
-                    event.isAlert() && event.untilMillis() < timeMillis
-                        ? event.withUntil(event.untilMillis(), true)
-                        : event)
-            .toList());
+    return mapEvents(
+        event -> event.isAlert() && event.untilMillis() < timeMillis ? event.toExpired() : event);
+  }
+
+  public TrackFacts selectEvents(Predicate<Event> filter) {
+    return withEvents(events.stream().filter(filter).toList());
+  }
+
+  TrackFacts mapEvents(UnaryOperator<Event> mapper) {
+    return withEvents(events.stream().map(mapper).toList());
+  }
+
+  public TrackFacts joinEvent(Event event) {
+    return joinFacts(NONE.withEvents(List.of(event)));
+  }
+
+  public TrackFacts joinDrop(Drop drop) {
+    return joinFacts(NONE.withDrops(List.of(drop)));
+  }
+
+  public TrackFacts joinMerge(MergeState merge) {
+    return joinFacts(NONE.withMerges(List.of(merge)));
   }
 
   public TrackFacts withPosition(@Nullable Position newPosition) {

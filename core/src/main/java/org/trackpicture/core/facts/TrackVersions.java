@@ -19,9 +19,12 @@ public final class TrackVersions {
    */
   public static @Nullable TrackState createState(
       String trackId, TrackFacts facts, ClusterSettings settings) {
-    return facts.position() == null
-        ? null
-        : createContents(trackId, null, facts, TrackView.computeView(facts, settings), settings);
+    return facts.position() == null ? null : createContents(trackId, null, facts, settings);
+  }
+
+  static TrackState createContents(
+      String trackId, @Nullable TrackState held, TrackFacts facts, ClusterSettings settings) {
+    return createContents(trackId, held, facts, TrackView.computeView(facts, settings), settings);
   }
 
   /**
@@ -103,12 +106,8 @@ public final class TrackVersions {
       return StoredFacts.fromFacts(facts);
     }
     TrackFacts newest =
-        facts.withEvents(
-            events.stream()
-                .filter(
-                    event ->
-                        FactLimits.isShown(event, view) || FactLimits.isNewestOfKind(event, events))
-                .toList());
+        facts.selectEvents(
+            event -> FactLimits.isShown(event, view) || FactLimits.isNewestOfKind(event, events));
     return StoredFacts.fromFacts(
         TrackView.computeView(newest, settings).equals(view) ? newest : facts);
   }

@@ -15,7 +15,7 @@ final class VersionWriter {
   private final ClusterSettings settings;
   private final Admission admission;
   private final int ownerId;
-  private int epoch;
+  int epoch;
 
   VersionWriter(
       ClusterSettings settings,
@@ -28,14 +28,6 @@ final class VersionWriter {
     this.quota = quota;
     this.admission = admission;
     this.ownerId = ownerId;
-  }
-
-  void setEpoch(int newEpoch) {
-    epoch = newEpoch;
-  }
-
-  static Result createSuperseded(TrackState held) {
-    return new Result.Superseded(held.version(), held.epoch(), held.ownerId());
   }
 
   /** Makes a version unless {@code contents} equal {@code held}, and stores {@code facts}. */
@@ -57,7 +49,7 @@ final class VersionWriter {
       quota.onCreated(contents, clusterTimeMillis);
     } else if (contents.equals(held)) {
       batch.addBarrier();
-      return createSuperseded(held);
+      return held.toSuperseded();
     }
     return appendVersion(held, contents);
   }
@@ -69,9 +61,7 @@ final class VersionWriter {
 
   /** Appends {@code base} with the position and the view of {@code facts}, whatever the quotas. */
   void showFacts(TrackState held, TrackState base, TrackFacts facts) {
-    TrackState contents =
-        TrackVersions.createContents(
-            held.id(), base, facts, TrackView.computeView(facts, settings), settings);
+    TrackState contents = TrackVersions.createContents(held.id(), base, facts, settings);
     batch.setFacts(contents, facts);
     appendVersion(held, contents);
   }
@@ -104,7 +94,7 @@ final class VersionWriter {
     }
     admission.echoes.onVersion(held, state);
     batch.addState(held, state);
-    return new Result.Saved(state.version(), epoch, ownerId, 0);
+    return state.toSaved();
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -96,16 +96,11 @@ final class ImportRules {
         "a track has too many events or drops");
     Scope scope = Scope.ofSource(source);
     // In a federate's scope, only a drop by an operator is final.
-    List<Drop> drops =
-        facts.drops().stream()
-            .map(
-                drop ->
-                    new Drop(
-                        scope,
-                        true,
-                        drop.droppedAtMillis(),
-                        drop.isByOperator() ? convertOrigin(drop.origin(), source) : Origin.NONE))
-            .toList();
+    List<Drop> drops = new ArrayList<>();
+    for (Drop drop : facts.drops()) {
+      Origin origin = drop.isByOperator() ? convertOrigin(drop.origin(), source) : Origin.NONE;
+      drops.add(new Drop(scope, true, drop.droppedAtMillis(), origin));
+    }
     List<Amendments> amendments = new ArrayList<>();
     for (Amendments stated :
         facts.amendments().subList(0, Math.min(1, facts.amendments().size()))) {
@@ -133,21 +128,8 @@ final class ImportRules {
           "an event has an invalid time");
       event.sources().forEach(ImportRules::checkText);
       checkText(event.content().cotType());
-      Event.Key key = event.key();
-      events.add(
-          new Event(
-                  new Event.Key(
-                      scope, key.type(), key.kind(), key.statedAtMillis(), key.contentHash()),
-                  event.sources().stream()
-                      .map(name -> source + "/" + name)
-                      .sorted()
-                      .distinct()
-                      .toList(),
-                  event.receipts(),
-                  event.untilMillis(),
-                  event.isExpired(),
-                  event.content())
-              .withDetail(detailFilter.apply(event.content().detail())));
+      Event moved = event.moveEvent(unused -> scope, name -> source + "/" + name);
+      events.add(moved.withDetail(detailFilter.apply(event.content().detail())));
     }
     return new Statement(
         statement.isSupported(),
@@ -155,7 +137,12 @@ final class ImportRules {
         statement.isWithdrawn(),
         statement.values().removeUnknownValues(),
         new TrackFacts(
-            null, List.of(), List.copyOf(amendments), drops, List.copyOf(events), List.of()));
+            null,
+            List.of(),
+            List.copyOf(amendments),
+            List.copyOf(drops),
+            List.copyOf(events),
+            List.of()));
   }
 
   private static Origin convertOrigin(Origin origin, String source) {
@@ -178,14 +165,7 @@ final class ImportRules {
             && Math.abs(longitude) <= 180
             && (Double.isNaN(speed) || speed >= 0),
         "an observation is out of range");
-    Quality stated = position.quality();
-    Quality quality =
-        new Quality(
-            stated.accuracy(),
-            stated.validitySeconds(),
-            stated.isPressureAltitude(),
-            stated.isUndated(),
-            "");
+    Quality quality = position.quality().toStoredForm().withCotDetail("");
     return new Position(
         to.roundObservation(
             from.toMillis(observation.time()),

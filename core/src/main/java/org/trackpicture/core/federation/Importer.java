@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -274,18 +275,14 @@ final class Importer {
     if (!requests.isEmpty()) {
       submittedCount += requests.size();
       cluster.counters().getCounter("federation_imported_updates").add(requests.size());
-      cluster
-          .router()
-          .submitRequests(
-              clientId,
-              Ingress.TIMEOUT_MILLIS,
-              requests,
-              results -> {
-                submittedCount -= results.size();
-                for (int index = 0; index < results.size(); index++) {
-                  onResult(entries.get(index), requests.get(index), results.get(index));
-                }
-              });
+      Consumer<List<Result>> onResults =
+          results -> {
+            submittedCount -= results.size();
+            for (int index = 0; index < results.size(); index++) {
+              onResult(entries.get(index), requests.get(index), results.get(index));
+            }
+          };
+      cluster.router().submitRequests(clientId, Ingress.TIMEOUT_MILLIS, requests, onResults);
     }
     return requests.size();
   }
@@ -295,6 +292,7 @@ final class Importer {
     TrackState state = cluster.picture().findTrack(entry.id);
     long clusterMillis = cluster.clusterTime().getAsLong();
     Position position = entry.position;
+    Precision precision = cluster.settings().precision();
     if (position != null
         && !statement.hasAlert()
         && cluster
@@ -309,8 +307,7 @@ final class Importer {
     if (position != null
         && state != null
         && !state.isExpired()
-        && statement.endsObjectAt(
-            cluster.settings().precision().toMillis(state.observation().time()))) {
+        && statement.endsObjectAt(precision.toMillis(state.observation().time()))) {
       position =
           position.withObservation(position.observation(), position.quality().withNewTrack());
     }
@@ -338,9 +335,7 @@ final class Importer {
     entry.fieldMask |= statement.values().getFieldMask();
     if (position != null) {
       entry.statedAtMillis =
-          Math.max(
-              entry.statedAtMillis,
-              cluster.settings().precision().toMillis(position.observation().time()));
+          Math.max(entry.statedAtMillis, precision.toMillis(position.observation().time()));
       if (!needsFacts
           && statement.isReported()
           && position.enteredAtMillis() == 0
@@ -364,19 +359,12 @@ final class Importer {
             clusterMillis + ClusterSettings.MAX_FUTURE_MILLIS);
     entry.needsFacts = false;
     entry.submittedAtMillis = nowMillis;
-    return new Request.Facts(
-        entry.id,
-        statement
-            .createFacts(
-                source,
-                position,
-                entry.fieldMask,
-                entry.statedAtMillis,
-                cluster.settings().precision())
-            .joinFacts(
-                statement.isSupported() || federate.isRevoked()
-                    ? statement.createCorrections(held, Scope.ofSource(source))
-                    : TrackFacts.NONE));
+    TrackFacts facts =
+        statement.createFacts(source, position, entry.fieldMask, entry.statedAtMillis, precision);
+    if (statement.isSupported() || federate.isRevoked()) {
+      facts = facts.joinFacts(statement.createCorrections(held, Scope.ofSource(source)));
+    }
+    return new Request.Facts(entry.id, facts);
   }
 
   /** Applies the quota to a track that the picture lacks. An alert can use twice as much. */

@@ -44,6 +44,10 @@ record Statement(
 
   static Statement fromFacts(TrackFacts ownFacts, TrackView ownView) {
     Decisions amended = ownView.decisions();
+    List<Drop> drops =
+        ownFacts.drops().stream()
+            .filter(drop -> drop.scope().equals(Scope.OWN) && ownFacts.isInForce(drop))
+            .toList();
     return new Statement(
         ownView.isLive()
             || !amended.removeOwnersClearing().withDropOrigin(Origin.NONE).equals(Decisions.NONE),
@@ -53,15 +57,10 @@ record Statement(
                     source.lastReportAtMillis() > ownFacts.getDroppedAtMillis(source.scope())),
         ownView.isWithdrawn(),
         ownView.isLive() ? ownView.values() : Description.NONE,
-        new TrackFacts(
-            null,
-            List.of(),
-            Amendments.fromDecisions(amended),
-            ownFacts.drops().stream()
-                .filter(drop -> drop.scope().equals(Scope.OWN) && ownFacts.isInForce(drop))
-                .toList(),
-            ownFacts.events(),
-            List.of()));
+        TrackFacts.NONE
+            .withAmendments(Amendments.fromDecisions(amended))
+            .withDrops(drops)
+            .withEvents(ownFacts.events()));
   }
 
   Statement toUnsupported() {
@@ -108,12 +107,12 @@ record Statement(
     Origin dropOrigin = Origin.NONE;
     // The join sorts what the federate has sent.
     for (Drop drop : decisions.drops()) {
-      facts = joinDrop(facts, drop);
+      facts = facts.joinDrop(drop);
       reportMillis = Math.max(reportMillis, drop.droppedAtMillis() + 1);
       dropOrigin = drop.origin().isAfter(dropOrigin) ? drop.origin() : dropOrigin;
     }
     for (Event event : decisions.events()) {
-      facts = facts.joinFacts(TrackFacts.NONE.withEvents(List.of(event)));
+      facts = facts.joinEvent(event);
       // A report has the time of its unit, which can precede a stale mark that the report follows.
       if (!isWithdrawn
           && !event.isAlert()
@@ -126,13 +125,11 @@ record Statement(
       if (isWithdrawn
           && event.key().type() == Event.Type.STALE_MARK
           && event.untilMillis() < reportMillis) {
-        facts =
-            facts.joinFacts(
-                TrackFacts.NONE.withEvents(List.of(event.withUntil(reportMillis, false))));
+        facts = facts.joinEvent(event.withUntil(reportMillis, false));
       }
     }
     if (!isSupported) {
-      return joinDrop(facts, new Drop(scope, false, timeMillis, dropOrigin));
+      return facts.joinDrop(new Drop(scope, false, timeMillis, dropOrigin));
     }
     List<Claim> claims = new ArrayList<>();
     for (Field field : Field.ALL) {
@@ -143,15 +140,9 @@ record Statement(
             Claim.createClaim(field, value != null ? value : getUnknownValue(field), timeMillis));
       }
     }
-    return facts
-        .withPosition(position)
-        .withSources(
-            List.of(
-                new SourceFacts(
-                    scope,
-                    source,
-                    isReported && position != null ? reportMillis : 0,
-                    List.copyOf(claims))));
+    long lastReportMillis = isReported && position != null ? reportMillis : 0;
+    SourceFacts stated = new SourceFacts(scope, source, lastReportMillis, List.copyOf(claims));
+    return facts.withPosition(position).withSources(List.of(stated));
   }
 
   /**
@@ -195,7 +186,7 @@ record Statement(
     List<Event> removed = findRemovedAlerts(held, scope);
     for (Event event : held.events()) {
       if (removed.contains(event)) {
-        events.add(event.withUntil(event.untilMillis(), true));
+        events.add(event.toExpired());
       } else if (event.isExpired()
           && decisions.events().stream()
               .anyMatch(stated -> stated.key().equals(event.key()) && !stated.isExpired())) {
@@ -258,9 +249,5 @@ record Statement(
       case AFFILIATION -> Affiliation.UNKNOWN;
       default -> field.getChoices().isEmpty() ? "" : field.getChoice(0);
     };
-  }
-
-  private static TrackFacts joinDrop(TrackFacts facts, Drop drop) {
-    return facts.joinFacts(TrackFacts.NONE.withDrops(List.of(drop)));
   }
 }

@@ -40,9 +40,7 @@ public final class RecordLog {
   }
 
   public static byte[] encodeRecord(RecordType type, Consumer<ByteWriter> bodyWriter) {
-    ByteWriter writer = new ByteWriter().writeEnum(type);
-    bodyWriter.accept(writer);
-    return writer.toByteArray();
+    return ByteWriter.encode(writer -> bodyWriter.accept(writer.writeEnum(type)));
   }
 
   /** Encodes {@code body} as tagged fields, which {@link RecordCodec#read} decodes. */

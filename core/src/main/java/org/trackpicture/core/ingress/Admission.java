@@ -83,7 +83,7 @@ final class Admission {
       Grant grant = view.isDegraded(localId) ? view.getGrant(batch.shard) : null;
       return grant == null || !isStalled(grant.standby().postId());
     }
-    boolean isStalled = isSlowPath(targetId) && isStalled(targetId);
+    boolean isStalled = view.hasRadioEnd(targetId) && isStalled(targetId);
     if (batch.isUrgent()) {
       // It uses the control channel, which passes a backlog, and can borrow a second of the uplink.
       return creditBits > -1000.0 * links.getMeasuredKbps()
@@ -106,15 +106,11 @@ final class Admission {
         remainingMillis
             - QUEUEING_MARGIN_MILLIS
             - (view.isDegraded(localId) ? DEGRADED_MARGIN_MILLIS : 0);
-    if (creditBits <= 0 || isSlowPath(targetId)) {
+    if (creditBits <= 0 || view.hasRadioEnd(targetId)) {
       return blockedMillis > MAX_BLOCKED_MILLIS
           || usableMillis < PROXY_ROUND_TRIP_COUNT * roundTripMillis;
     }
     return isThrottled(targetId) && usableMillis < CONGESTED_ROUND_TRIP_COUNT * roundTripMillis;
-  }
-
-  private boolean isSlowPath(int targetId) {
-    return view.isRadio(targetId) || view.isRadio(localId);
   }
 
   /**

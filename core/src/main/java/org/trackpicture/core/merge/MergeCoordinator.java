@@ -182,11 +182,6 @@ public final class MergeCoordinator {
             || second.getShownAffiliation() == Affiliation.UNKNOWN)
         && first.isExercise() == second.isExercise()
         && Kinematics.isReachable(
-            settings.precision(),
-            Domain.AIR,
-            alias.observation(),
-            first.quality(),
-            primary.observation(),
-            second.quality());
+            alias, Domain.AIR, primary.observation(), second.quality(), settings.precision());
   }
 }

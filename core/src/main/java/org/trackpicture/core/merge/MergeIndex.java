@@ -151,8 +151,7 @@ public final class MergeIndex implements PictureListener {
       return;
     }
     boolean isMerging =
-        !state.dropped()
-            && MergedFacts.findActiveMerge(attributes.facts().explicitFacts(), "") != null;
+        !state.dropped() && MergedFacts.findActiveMerge(attributes.facts().explicitFacts()) != null;
     mergingVersionsById.compute(state.id(), (id, version) -> isMerging ? state.version() : null);
     setEntry(
         state.id(),

@@ -126,7 +126,8 @@ final class RecentUpdates {
                     state.ownerId(),
                     entry.savedAtMillis,
                     omitsPosition,
-                    0));
+                    0,
+                    ""));
             // A later report that rounds to the same state has the same time, and was superseded.
             break;
           }

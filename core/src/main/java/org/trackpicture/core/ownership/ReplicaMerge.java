@@ -188,7 +188,7 @@ final class ReplicaMerge {
   /** A post that is cut off takes some time to notice it, so only answers prove its contact. */
   private boolean hasQuorumAnswered() {
     Roster roster = membership.getRoster();
-    return roster.countVoters(answeredIds::contains) >= roster.getQuorumSize();
+    return roster.isQuorum(answeredIds::contains);
   }
 
   private boolean lacksHolderLog() {

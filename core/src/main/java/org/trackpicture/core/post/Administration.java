@@ -3,6 +3,7 @@ package org.trackpicture.core.post;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -80,9 +81,8 @@ final class Administration {
       }
       if (!membership.hasQuorumContact() && needsQuorum) {
         throw new IllegalArgumentException(
-            "this post has no contact with a quorum of "
-                + localPost.getRoster().getQuorumSize()
-                + " voters");
+            "this post has no contact with a quorum of %s voters"
+                .formatted(localPost.getRoster().getQuorumSize()));
       }
       if (!localPost.isActive() && needsQuorum) {
         throw new IllegalArgumentException(
@@ -104,31 +104,33 @@ final class Administration {
 
   void runDueTasks() {
     for (PendingCommand pending : List.copyOf(pendingCommands)) {
-      advanceCommand(pending)
-          .ifPresent(
-              result -> {
-                pendingCommands.remove(pending);
-                pending.onResult().accept(result);
-              });
+      Optional<AdminResult> result = advanceCommand(pending);
+      if (result.isPresent()) {
+        pendingCommands.remove(pending);
+        pending.onResult().accept(result.get());
+      }
     }
     promotePendingVoter();
     proposeConversion();
   }
 
+  private boolean canProposeRoster() {
+    Roster roster = localPost.getRoster();
+    return localPost.isActive()
+        && roster.isVoter(localPost.getPostId())
+        && proposedRosterVersion <= roster.version();
+  }
+
+  private boolean isAvailableVoter(int postId) {
+    return membership.isAvailable(postId) && !membership.isDraining(postId);
+  }
+
   /** The available voter with the lowest id proposes the id of a cluster of an earlier release. */
   private void proposeConversion() {
     Roster roster = localPost.getRoster();
-    int localPostId = localPost.getPostId();
     if (roster.history().isNone()
-        && localPost.isActive()
-        && roster.isVoter(localPostId)
-        && proposedRosterVersion <= roster.version()
-        && roster.countVoters(
-                postId ->
-                    postId < localPostId
-                        && membership.isAvailable(postId)
-                        && !membership.isDraining(postId))
-            == 0) {
+        && canProposeRoster()
+        && roster.countVoters(id -> id < localPost.getPostId() && isAvailableVoter(id)) == 0) {
       proposeRoster(
           roster.withHistory(
               History.createConverted(History.generateId(random), roster.version())));
@@ -142,8 +144,7 @@ final class Administration {
     HistoryStatus status = historyExchange.getStatus();
     if (status.awaitedCommand() != HistoryStatus.Command.SET_ASIDE_DATA
         && status.foreignPeerIds().isEmpty()) {
-      throw new IllegalArgumentException(
-          postName + " hears no post of another history; nothing was changed");
+      throw AdminResult.createRefusal(postName + " hears no post of another history");
     }
     setAsideMillis = clock.getMonotonicMillis() + SET_ASIDE_DELAY_MILLIS;
     return new AdminResult(
@@ -156,11 +157,9 @@ final class Administration {
 
   private void promotePendingVoter() {
     Roster roster = localPost.getRoster();
-    if (localPost.isActive()
-        && roster.isVoter(localPost.getPostId())
-        && proposedRosterVersion <= roster.version()) {
+    if (canProposeRoster()) {
       RosterChanges.findPendingVoter(roster)
-          .filter(post -> membership.isAvailable(post.id()) && !membership.isDraining(post.id()))
+          .filter(post -> isAvailableVoter(post.id()))
           .ifPresent(post -> proposeRoster(RosterChanges.promotePost(roster, post)));
     }
   }
@@ -171,13 +170,11 @@ final class Administration {
   }
 
   private Optional<AdminResult> advanceCommand(PendingCommand pending) {
-    if (clock.getMonotonicMillis() >= pending.deadlineMillis()) {
-      return Optional.of(
-          new AdminResult(
-              false,
-              "no quorum decided within " + TIMEOUT_MILLIS + " ms; " + AdminResult.PENDING_DETAIL));
-    }
     try {
+      if (clock.getMonotonicMillis() >= pending.deadlineMillis()) {
+        throw new IllegalArgumentException(
+            "no quorum decided within " + TIMEOUT_MILLIS + " ms; " + AdminResult.PENDING_DETAIL);
+      }
       return pending.step().get();
     } catch (IllegalArgumentException exception) {
       return Optional.of(new AdminResult(false, String.valueOf(exception.getMessage())));
@@ -186,14 +183,10 @@ final class Administration {
 
   private Supplier<Optional<AdminResult>> startCommand(AdminCommand command) {
     if (command instanceof AdminCommand.Bootstrap || command instanceof AdminCommand.Restore) {
+      AdminCommand.Restore restore = command instanceof AdminCommand.Restore given ? given : null;
+      UUID id = History.generateId(random);
       return new HistoryFounding(
-              clock,
-              localPost,
-              membership,
-              localHistory,
-              historyExchange,
-              History.generateId(random),
-              command instanceof AdminCommand.Restore restore ? restore : null)
+              clock, localPost, membership, localHistory, historyExchange, id, restore)
           ::runDueTasks;
     }
     if (command instanceof AdminCommand.SetAsideData setAside) {
@@ -201,7 +194,7 @@ final class Administration {
       return () -> Optional.of(result);
     }
     if (command instanceof AdminCommand.ForceRecover force) {
-      return ForcedRecovery.startRecovery(membership, ownership, force.shards())::runDueTasks;
+      return new ForcedRecovery(membership, ownership, force.shards())::runDueTasks;
     }
     if (command instanceof AdminCommand.ForceRoster force) {
       return new ForcedRoster(clock, random, settings, membership, consensus, force)::runDueTasks;
@@ -212,13 +205,8 @@ final class Administration {
         throw new IllegalArgumentException("post " + drain.postName() + " is unreachable");
       }
       messenger.sendToMember(postId, new DrainRequest(drain.draining()));
-      return () ->
-          Optional.of(
-              new AdminResult(
-                  true,
-                  "post "
-                      + drain.postName()
-                      + (drain.draining() ? " is draining" : " accepts roles again")));
+      String state = drain.draining() ? " is draining" : " accepts roles again";
+      return () -> AdminResult.createSuccess("post " + drain.postName() + state);
     }
     if (command instanceof AdminCommand.FinalizeUpgrade upgrade) {
       return () -> finalizeUpgrade(upgrade.excludedPostNames());
@@ -233,12 +221,9 @@ final class Administration {
                 localPost.getPostId(), this::getNewestClusterVersion, membership::isAvailable)
             .createNextRoster(roster, excludedPostNames);
     if (next.version() == roster.version()) {
-      return Optional.of(
-          new AdminResult(
-              true,
-              "the cluster has version "
-                  + roster.clusterVersion()
-                  + ", and no post has announced a newer build"));
+      return AdminResult.createSuccess(
+          "the cluster has version %s, and no post has announced a newer build"
+              .formatted(roster.clusterVersion()));
     }
     if (proposedRosterVersion < next.version()) {
       proposeRoster(next);
@@ -254,28 +239,20 @@ final class Administration {
   private Optional<AdminResult> changeRoster(AdminCommand command) {
     Roster next = RosterChanges.applyCommand(localPost.getRoster(), command);
     if (next.version() == localPost.getRoster().version()) {
-      return Optional.of(
-          new AdminResult(
-              true,
-              "roster version "
-                  + next.version()
-                  + " has "
-                  + next.getVoterCount()
-                  + " voters and a quorum of "
-                  + next.getQuorumSize()
-                  + RosterChanges.findPendingVoter(next)
-                      .map(post -> "; " + post.name() + " becomes a voter once it runs")
-                      .orElse("")));
+      String pendingText =
+          RosterChanges.findPendingVoter(next)
+              .map(post -> "; " + post.name() + " becomes a voter once it runs")
+              .orElse("");
+      return AdminResult.createSuccess(
+          "roster version %s has %s voters and a quorum of %s%s"
+              .formatted(next.version(), next.getVoterCount(), next.getQuorumSize(), pendingText));
     }
     if (proposedRosterVersion < next.version()) {
       int reachableCount = next.countVoters(membership::isAvailable);
       if (reachableCount < next.getQuorumSize()) {
         throw new IllegalArgumentException(
-            "the new roster needs a quorum of "
-                + next.getQuorumSize()
-                + " voters, but only "
-                + reachableCount
-                + " are reachable");
+            "the new roster needs a quorum of %s voters, but only %s are reachable"
+                .formatted(next.getQuorumSize(), reachableCount));
       }
       proposeRoster(next);
     }

@@ -58,10 +58,10 @@ final class AnnouncementSource {
       announcedLagMillis = lagMillis < MIN_ANNOUNCED_LAG_MILLIS ? 0 : Long.highestOneBit(lagMillis);
     }
     drainsSlowDisk = recordLog.isSlow() && (drainsSlowDisk || !areManyPeersDraining());
-    LocalPost local = localPost;
+
     return new Announcement(
-        local.getIncarnation().number(),
-        local.isActive(),
+        localPost.getIncarnation().number(),
+        localPost.isActive(),
         hasCaughtUp,
         ((draining || drainsSlowDisk) && !mustReplaceStalledPeer()) || recordLog.isStalled(),
         recordLog.isStalled(),

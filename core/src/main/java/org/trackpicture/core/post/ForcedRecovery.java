@@ -18,36 +18,28 @@ final class ForcedRecovery {
   /** The grant of each selected shard when the command arrived. */
   private final List<Grant> lostGrants;
 
-  private ForcedRecovery(Membership membership, Ownership ownership, List<Integer> shards) {
-    this.membership = membership;
-    this.ownership = ownership;
-    lostGrants = shards.stream().map(this::getGrant).toList();
-  }
-
   /**
    * Starts the recovery of {@code requestedShards}, or of every stopped shard if that is empty.
    *
    * @throws IllegalArgumentException if a requested shard is not stopped, or none is
    */
-  static ForcedRecovery startRecovery(
-      Membership membership, Ownership ownership, List<Integer> requestedShards) {
+  ForcedRecovery(Membership membership, Ownership ownership, List<Integer> requestedShards) {
+    this.membership = membership;
+    this.ownership = ownership;
     List<Integer> stoppedShards = ownership.getStoppedShards();
     List<Integer> shards = requestedShards.isEmpty() ? stoppedShards : requestedShards;
     if (shards.isEmpty()) {
-      throw new IllegalArgumentException(
-          "every shard has a live owner or standby; nothing was changed");
+      throw AdminResult.createRefusal("every shard has a live owner or standby");
     }
     for (int shard : shards) {
       if (!stoppedShards.contains(shard)) {
         throw new IllegalArgumentException(
-            "shard "
-                + shard
-                + " is not one of the shards without a live owner or standby: "
-                + stoppedShards);
+            "shard %s is not one of the shards without a live owner or standby: %s"
+                .formatted(shard, stoppedShards));
       }
     }
     shards.forEach(ownership::forceRecovery);
-    return new ForcedRecovery(membership, ownership, shards);
+    lostGrants = shards.stream().map(this::getGrant).toList();
   }
 
   /** Returns the command's result once there is one. */
@@ -57,7 +49,7 @@ final class ForcedRecovery {
     // The vote can complete a dead owner's earlier proposal, so the next epoch is forced too.
     pendingShards.stream().filter(ownership::isStopped).forEach(ownership::forceRecovery);
     return pendingShards.isEmpty()
-        ? Optional.of(new AdminResult(true, describeOutcome()))
+        ? AdminResult.createSuccess(describeOutcome())
         : Optional.empty();
   }
 
@@ -69,11 +61,8 @@ final class ForcedRecovery {
             .distinct()
             .sorted()
             .collect(Collectors.joining(", "));
-    return "shards "
-        + lostGrants.stream().map(Grant::shard).toList()
-        + " have new owners; updates that were saved only on "
-        + postNames
-        + " and reached no other reachable post may be lost";
+    return "shards %s have new owners; updates that were saved only on %s and reached no other reachable post may be lost"
+        .formatted(lostGrants.stream().map(Grant::shard).toList(), postNames);
   }
 
   /** After a forced roster, any post can hold a shard's newest state. */

@@ -1,9 +1,12 @@
 package org.trackpicture.core.post;
 
+import static org.trackpicture.core.post.AdminResult.createRefusal;
+
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -100,11 +103,8 @@ final class ForcedRoster {
   private void checkPreconditions() {
     if (survey.hasVotingQuorum()) {
       throw createRefusal(
-          "a quorum of "
-              + membership.getRoster().getQuorumSize()
-              + " voters of roster version "
-              + membership.getRoster().version()
-              + " is reachable, so use retire-post");
+          "a quorum of %s voters of roster version %s is reachable, so use retire-post"
+              .formatted(membership.getRoster().getQuorumSize(), membership.getRoster().version()));
     }
     if (clock.getMonotonicMillis() - startMillis >= DECISION_TIMEOUT_MILLIS) {
       throw createRefusal(
@@ -125,19 +125,17 @@ final class ForcedRoster {
       return Optional.of(new AdminResult(true, plan.describeDryRun()));
     }
     if (phase == Phase.SURVEY) {
-      era = selectEra(answers);
+      era =
+          Eras.checkEra(
+              answers.values().stream().mapToInt(SurveyAnswer::minNextEra).max().orElseThrow());
       phase = Phase.RESERVATION;
       round = survey.createRound(plan.survivorIds(), era);
     } else {
-      History history =
-          plan.roster()
-              .history()
-              .createForced(
-                  History.generateId(random),
-                  plan.roster().version(),
-                  era,
-                  plan.survivorIds().stream().boxed().toList());
       Roster forced = plan.createRoster(era);
+      List<Integer> survivorIds = plan.survivorIds().stream().boxed().toList();
+      UUID id = History.generateId(random);
+      History history =
+          forced.history().createForced(id, plan.roster().version(), era, survivorIds);
       consensus.forceRoster(history.isNone() ? forced : forced.withHistory(history));
       phase = Phase.ADOPTION;
       round = survey.createRound(plan.survivorIds(), 0);
@@ -152,11 +150,11 @@ final class ForcedRoster {
       SurveyAnswer answer = entry.getValue();
       if (!answer.reachableIds().equals(plan.survivorIds())) {
         return Optional.of(
-            name
-                + " has recently reached "
-                + plan.formatNames(answer.reachableIds())
-                + ", but this post reaches "
-                + plan.formatNames(plan.survivorIds()));
+            "%s has recently reached %s, but this post reaches %s"
+                .formatted(
+                    name,
+                    plan.formatNames(answer.reachableIds()),
+                    plan.formatNames(plan.survivorIds())));
       }
       if (!answer.hasLostQuorum()) {
         return Optional.of(name + " has started or reached a quorum in the last seconds");
@@ -178,9 +176,8 @@ final class ForcedRoster {
     if (!knowsGrant
         && answers.values().stream().allMatch(answer -> answer.disk().equals(DiskIdentity.EMPTY))) {
       throw createRefusal(
-          "no reachable post has stored state, so roster version "
-              + roster.version()
-              + " can lack members and revocations; install current bundles until the cluster starts");
+          "no reachable post has stored state, so roster version %s can lack members and revocations; install current bundles until the cluster starts"
+              .formatted(roster.version()));
     }
     List<DiskIdentity> voterDisks =
         answers.entrySet().stream()
@@ -192,24 +189,16 @@ final class ForcedRoster {
         && voterDisks.size() >= roster.getQuorumSize()
         && consensus.canStartFromDisks(voterDisks)) {
       throw createRefusal(
-          "a quorum is reachable: its "
-              + voterDisks.size()
-              + " voters are enough to finish starting, or for admin restore");
+          "a quorum is reachable: its %s voters are enough to finish starting, or for admin restore"
+              .formatted(voterDisks.size()));
     }
     BitSet namedIds = new BitSet();
     command.lostPostNames().forEach(name -> namedIds.set(RosterChanges.getPost(roster, name).id()));
     if (!namedIds.isEmpty() && !namedIds.equals(plan.getFencedIds())) {
       throw createRefusal(
-          "the unreachable posts are "
-              + plan.formatNames(plan.getFencedIds())
-              + ", not "
-              + plan.formatNames(namedIds));
+          "the unreachable posts are %s, not %s"
+              .formatted(plan.formatNames(plan.getFencedIds()), plan.formatNames(namedIds)));
     }
-  }
-
-  private static int selectEra(Map<Integer, SurveyAnswer> answers) {
-    return Eras.checkEra(
-        answers.values().stream().mapToInt(SurveyAnswer::minNextEra).max().orElseThrow());
   }
 
   /** The random delay ends a contest of two commands for the reservation. */
@@ -242,9 +231,5 @@ final class ForcedRoster {
               + " did not confirm the new roster; each adopts it when its link returns");
     }
     return answers.map(unused -> new AdminResult(true, plan.describeOutcome(era)));
-  }
-
-  private static IllegalArgumentException createRefusal(String cause) {
-    return new IllegalArgumentException(cause + "; nothing was changed");
   }
 }

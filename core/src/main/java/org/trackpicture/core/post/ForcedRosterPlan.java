@@ -37,10 +37,7 @@ record ForcedRosterPlan(Roster roster, BitSet survivorIds, List<Integer> lostSha
   }
 
   BitSet getFencedIds() {
-    BitSet postIds = new BitSet();
-    IntStream.range(0, roster.posts().size()).filter(roster::isMember).forEach(postIds::set);
-    postIds.andNot(survivorIds);
-    return postIds;
+    return roster.selectMembers(postId -> !survivorIds.get(postId));
   }
 
   Roster createRoster(int era) {
@@ -58,23 +55,17 @@ record ForcedRosterPlan(Roster roster, BitSet survivorIds, List<Integer> lostSha
   }
 
   String describeDryRun() {
-    return "dry run, nothing was changed: the new roster would have "
-        + describeMembers()
-        + ". It would fence "
-        + formatNames(getFencedIds())
-        + " permanently. "
-        + describeLosses();
+    return "dry run, nothing was changed: the new roster would have %s. It would fence %s permanently. %s"
+        .formatted(describeMembers(), formatNames(getFencedIds()), describeLosses());
   }
 
   String describeOutcome(int era) {
-    return "roster version "
-        + Eras.getFirstInstance(era)
-        + " has "
-        + describeMembers()
-        + ". It fences "
-        + formatNames(getFencedIds())
-        + " permanently. "
-        + describeLosses();
+    return "roster version %s has %s. It fences %s permanently. %s"
+        .formatted(
+            Eras.getFirstInstance(era),
+            describeMembers(),
+            formatNames(getFencedIds()),
+            describeLosses());
   }
 
   /** {@code postIds} can come from a peer, so ids outside the roster are skipped. */
@@ -87,25 +78,17 @@ record ForcedRosterPlan(Roster roster, BitSet survivorIds, List<Integer> lostSha
 
   private String describeMembers() {
     Roster next = createRoster(0);
-    return formatNames(survivorIds)
-        + ", with a quorum of "
-        + next.getQuorumSize()
-        + " of "
-        + next.getVoterCount()
-        + " voters";
+    return "%s, with a quorum of %s of %s voters"
+        .formatted(formatNames(survivorIds), next.getQuorumSize(), next.getVoterCount());
   }
 
   private String describeLosses() {
-    return "Saved updates that reached no survivor may be lost: "
-        + (lostShards.isEmpty()
-            ? ""
-            : "the last ones of shards "
-                + lostShards
-                + ", which have no surviving owner or standby, and ")
-        + "every result that "
-        + formatNames(getFencedIds())
-        + " have given on their own or still give, which is void. Revocations and other roster changes after version "
-        + roster.version()
-        + " may be lost too";
+    String shardsText =
+        "the last ones of shards "
+            + lostShards
+            + ", which have no surviving owner or standby, and ";
+    return "Saved updates that reached no survivor may be lost: %severy result that %s have given on their own or still give, which is void. Revocations and other roster changes after version %s may be lost too"
+        .formatted(
+            lostShards.isEmpty() ? "" : shardsText, formatNames(getFencedIds()), roster.version());
   }
 }

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Roster;
@@ -161,13 +162,11 @@ final class HistoryExchange {
   HistoryStatus getStatus() {
     long nowMillis = clock.getMonotonicMillis();
     Map<Integer, HistoryStatement> mismatches = getStatements(STATEMENT_TIMEOUT_MILLIS);
+    UUID baseId = localHistory.getDataHistory().baseId();
+    mismatches.values().removeIf(statement -> statement.baseId().equals(baseId));
     mismatches
-        .entrySet()
-        .removeIf(
-            entry ->
-                entry.getValue().baseId().equals(localHistory.getDataHistory().baseId())
-                    || !membership.getRoster().isMember(entry.getKey())
-                    || membership.isReachable(entry.getKey()));
+        .keySet()
+        .removeIf(id -> !membership.getRoster().isMember(id) || membership.isReachable(id));
     List<Integer> foreignPeerIds =
         mismatches.entrySet().stream()
             .filter(entry -> !localHistory.isBlank() && !entry.getValue().isBlank())
@@ -195,16 +194,14 @@ final class HistoryExchange {
         && mismatches.isEmpty()) {
       return HistoryStatus.Command.BOOTSTRAP;
     }
-    int oldVoterCount =
-        membership
-            .getRoster()
-            .countVoters(
-                postId -> {
-                  HistoryStatement other = mismatches.get(postId);
-                  return other != null
-                      && isLasting(postId, nowMillis)
-                      && (other.isBlank() || localHistory.hasLeft(other.baseId()));
-                });
+    IntPredicate hasOldDisk =
+        postId -> {
+          HistoryStatement other = mismatches.get(postId);
+          return other != null
+              && isLasting(postId, nowMillis)
+              && (other.isBlank() || localHistory.hasLeft(other.baseId()));
+        };
+    int oldVoterCount = membership.getRoster().countVoters(hasOldDisk);
     return nowMillis - startMillis >= REPORT_DELAY_MILLIS
             && localHistory.needsRestore(oldVoterCount)
         ? HistoryStatus.Command.RESTORE

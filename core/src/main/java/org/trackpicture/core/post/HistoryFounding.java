@@ -1,5 +1,7 @@
 package org.trackpicture.core.post;
 
+import static org.trackpicture.core.post.AdminResult.createRefusal;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -109,9 +111,8 @@ final class HistoryFounding {
             || (nowMillis - startMillis >= TimeBase.VOTE_BOUND_MILLIS
                 && canStart(founders.keySet())
                 && absentIds.stream().noneMatch(membership::isReachable)))) {
-      return Optional.of(
-          new AdminResult(
-              true, restore == null ? bootstrap(founders) : restore(restore, founders, absentIds)));
+      return AdminResult.createSuccess(
+          restore == null ? bootstrap(founders) : restore(restore, founders, absentIds));
     }
     if (nowMillis - startMillis >= TIMEOUT_MILLIS && !hasOwnPromise) {
       throw createRefusal("another bootstrap or restore is running");
@@ -136,10 +137,8 @@ final class HistoryFounding {
     }
     if (restore == null && statement.hasRosterHistory()) {
       throw createRefusal(
-          name
-              + " has the roster of history "
-              + History.formatId(statement.historyId())
-              + ", so the cluster has been started before; if its data is lost, use admin restore");
+          "%s has the roster of history %s, so the cluster has been started before; if its data is lost, use admin restore"
+              .formatted(name, History.formatId(statement.historyId())));
     }
     if (postId == localPost.getPostId() && !canJoin(statement)) {
       throw createRefusal(name + " has data of another history than its configured roster");
@@ -195,23 +194,21 @@ final class HistoryFounding {
         Eras.checkEra(
             founders.values().stream().mapToInt(HistoryStatement::minNextEra).max().orElseThrow());
     String effect =
-        " every shard from the newest state of "
-            + formatNames(founders.keySet())
-            + ". Saved results that none of them holds are void."
-            + (absentIds.isEmpty()
-                ? ""
-                : " Of "
-                    + formatNames(absentIds)
-                    + ", any post that has later data stays outside until admin set-aside-data.");
+        " every shard from the newest state of %s. Saved results that none of them holds are void."
+            .formatted(formatNames(founders.keySet()));
+    if (!absentIds.isEmpty()) {
+      effect +=
+          " Of %s, any post that has later data stays outside until admin set-aside-data."
+              .formatted(formatNames(absentIds));
+    }
     if (command.isDryRun()) {
       return "dry run, nothing was changed: a new history would restart" + effect;
     }
     long progress =
         founders.values().stream().mapToLong(HistoryStatement::progress).max().orElseThrow();
+    List<Integer> founderIds = List.copyOf(founders.keySet());
     localHistory.foundHistory(
-        roster
-            .history()
-            .createRestored(id, roster.version(), progress, era, List.copyOf(founders.keySet())));
+        roster.history().createRestored(id, roster.version(), progress, era, founderIds));
     return "history " + History.formatId(id) + " restarts" + effect;
   }
 
@@ -219,9 +216,5 @@ final class HistoryFounding {
     return postIds.stream()
         .map(postId -> localPost.getRoster().getPost(postId).name())
         .collect(Collectors.joining(", "));
-  }
-
-  private static IllegalArgumentException createRefusal(String cause) {
-    return new IllegalArgumentException(cause + "; nothing was changed");
   }
 }

@@ -49,34 +49,21 @@ public record PostStatus(
    */
   public PostStatus withElapsedTime(long elapsedMillis) {
     PictureStatus olderPicture =
-        new PictureStatus(
-            picture.caughtUp(),
+        picture.withLags(
             picture.lagMillis() + elapsedMillis,
             picture.watchedLagMillis() + elapsedMillis,
-            picture.watchedFilters(),
-            picture.relayId(),
-            picture.shards());
-    return withPicture(olderPicture, clusterTimeMillis + elapsedMillis);
+            picture.watchedFilters());
+    return copyWith(state, clusterTimeMillis + elapsedMillis, olderPicture, counters);
   }
 
   /** Returns this snapshot with a watched lag that also covers {@code filters}. */
   public PostStatus withWatchedFilters(List<TrackFilter> filters) {
-    return filters.equals(picture.watchedFilters())
-            || new HashSet<>(picture.watchedFilters()).containsAll(filters)
-        ? this
-        : withPicture(
-            new PictureStatus(
-                picture.caughtUp(),
-                picture.lagMillis(),
-                picture.lagMillis(),
-                filters,
-                picture.relayId(),
-                picture.shards()),
-            clusterTimeMillis);
-  }
-
-  private PostStatus withPicture(PictureStatus newPicture, long newClusterTimeMillis) {
-    return copyWith(state, newClusterTimeMillis, newPicture, counters);
+    if (filters.equals(picture.watchedFilters())
+        || new HashSet<>(picture.watchedFilters()).containsAll(filters)) {
+      return this;
+    }
+    PictureStatus covering = picture.withLags(picture.lagMillis(), picture.lagMillis(), filters);
+    return copyWith(state, clusterTimeMillis, covering, counters);
   }
 
   /** Returns this snapshot for a post that others have removed from their roster. */

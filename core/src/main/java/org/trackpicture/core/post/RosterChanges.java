@@ -125,9 +125,8 @@ final class RosterChanges {
     for (Federate.Gateway gateway : federate.gateways()) {
       if (!usedKeys.add(gateway.publicKey())) {
         throw new IllegalArgumentException(
-            "the key of gateway "
-                + gateway.name()
-                + " belongs to a post of this cluster or to another gateway");
+            "the key of gateway %s belongs to a post of this cluster or to another gateway"
+                .formatted(gateway.name()));
       }
     }
   }

@@ -146,13 +146,7 @@ final class StatusReporter {
         Math.max(
             clock.getMonotonicMillis() - stateSinceMillis,
             storedAsOfMillis == 0 ? 0 : clusterTimeMillis - storedAsOfMillis);
-    return new PictureStatus(
-        replica.caughtUp(),
-        lagMillis,
-        lagMillis,
-        replica.watchedFilters(),
-        replica.relayId(),
-        replica.shards());
+    return replica.withLags(lagMillis, lagMillis, replica.watchedFilters());
   }
 
   PostStatus getStatus(
@@ -172,10 +166,7 @@ final class StatusReporter {
         dissemination.getStoredPicture().getRestoredCoverage().coversShownPicture(),
         roster,
         describePicture(clusterTimeMillis),
-        IntStream.range(0, roster.posts().size())
-            .filter(roster::isMember)
-            .mapToObj(this::describePeer)
-            .toList(),
+        roster.selectMembers(postId -> true).stream().mapToObj(this::describePeer).toList(),
         IntStream.range(0, settings.getShardCount()).mapToObj(this::describeShard).toList(),
         conflictingPeerIds,
         historyStatus,

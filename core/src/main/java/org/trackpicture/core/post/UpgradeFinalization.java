@@ -38,29 +38,15 @@ record UpgradeFinalization(
             .collect(Collectors.joining(", "));
     if (!missingNames.isEmpty()) {
       throw new IllegalArgumentException(
-          "no support for cluster version "
-              + nextVersion
-              + " is known of "
-              + missingNames
-              + "; upgrade them, or name them with --without at an upgraded post");
+          "no support for cluster version %s is known of %s; upgrade them, or name them with --without at an upgraded post"
+              .formatted(nextVersion, missingNames));
     }
     int voterCount = roster.countVoters(isUpgraded.and(availablePosts));
     if (voterCount < roster.getQuorumSize()) {
       throw new IllegalArgumentException(
-          "cluster version "
-              + nextVersion
-              + " needs a quorum of "
-              + roster.getQuorumSize()
-              + " upgraded voters, but only "
-              + voterCount
-              + " are reachable");
+          "cluster version %s needs a quorum of %s upgraded voters, but only %s are reachable"
+              .formatted(nextVersion, roster.getQuorumSize(), voterCount));
     }
-    return new Roster(
-        roster.version() + 1,
-        roster.posts(),
-        roster.revokedCredentials(),
-        roster.history(),
-        nextVersion,
-        roster.federates());
+    return roster.createSuccessor(nextVersion, roster.federates());
   }
 }

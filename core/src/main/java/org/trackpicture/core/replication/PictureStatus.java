@@ -19,6 +19,11 @@ public record PictureStatus(
     List<TrackFilter> watchedFilters,
     int relayId,
     List<Shard> shards) {
+  public PictureStatus withLags(
+      long newLagMillis, long newWatchedMillis, List<TrackFilter> filters) {
+    return new PictureStatus(caughtUp, newLagMillis, newWatchedMillis, filters, relayId, shards);
+  }
+
   /**
    * One shard of the replica.
    *

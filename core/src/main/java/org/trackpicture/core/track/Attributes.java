@@ -284,21 +284,18 @@ public record Attributes(
   }
 
   public Attributes withEarlierExpiry(long expiryMillis) {
-    return expiryMillis == earlierExpiryMillis()
-        ? this
-        : withLineage(
-            new Lineage(
-                lineage.enteredAtMillis(), revivedAtMillis(), expiryMillis, expiredAtMillis()));
+    return withExpiries(expiryMillis, expiredAtMillis());
   }
 
   public Attributes withExpiredAt(long clusterTimeMillis) {
-    return clusterTimeMillis == expiredAtMillis()
+    return withExpiries(earlierExpiryMillis(), clusterTimeMillis);
+  }
+
+  private Attributes withExpiries(long earlierMillis, long expiredMillis) {
+    return earlierMillis == earlierExpiryMillis() && expiredMillis == expiredAtMillis()
         ? this
         : withLineage(
             new Lineage(
-                lineage.enteredAtMillis(),
-                revivedAtMillis(),
-                earlierExpiryMillis(),
-                clusterTimeMillis));
+                lineage.enteredAtMillis(), revivedAtMillis(), earlierMillis, expiredMillis));
   }
 }

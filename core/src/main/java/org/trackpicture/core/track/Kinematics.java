@@ -22,9 +22,17 @@ public final class Kinematics {
   /** Returns whether the object of {@code from} can also be at {@code observation}. */
   public static boolean isReachable(
       TrackState from, Observation observation, Quality quality, Precision precision) {
-    Attributes held = from.attributes();
+    return isReachable(from, from.attributes().domain(), observation, quality, precision);
+  }
+
+  public static boolean isReachable(
+      TrackState from,
+      Domain domain,
+      Observation observation,
+      Quality quality,
+      Precision precision) {
     return isReachable(
-        precision, held.domain(), from.observation(), held.quality(), observation, quality);
+        precision, domain, from.observation(), from.attributes().quality(), observation, quality);
   }
 
   /** Returns whether an object of {@code domain} can be at both observations, in either order. */

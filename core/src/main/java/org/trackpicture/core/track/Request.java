@@ -47,15 +47,6 @@ public sealed interface Request {
       int offsetMillis,
       Receipt receipt)
       implements Request {
-    public Report(
-        String trackId,
-        Observation observation,
-        String source,
-        Description description,
-        Quality quality,
-        int offsetMillis) {
-      this(trackId, observation, source, description, quality, offsetMillis, Receipt.NONE);
-    }
 
     public Report(
         String trackId,
@@ -64,6 +55,16 @@ public sealed interface Request {
         Description description,
         Quality quality) {
       this(trackId, observation, source, description, quality, 0);
+    }
+
+    public Report(
+        String trackId,
+        Observation observation,
+        String source,
+        Description description,
+        Quality quality,
+        int offsetMillis) {
+      this(trackId, observation, source, description, quality, offsetMillis, Receipt.NONE);
     }
 
     /** Creates a report of an unnamed sensor that states no quality. */
@@ -340,7 +341,7 @@ public sealed interface Request {
   /** Advances a track's copy of {@code merge}, with the {@code facts} that move in that phase. */
   record MergeStep(String trackId, MergeState merge, TrackFacts facts) implements Request {
     public TrackFacts getAllFacts() {
-      return facts.joinFacts(TrackFacts.NONE.withMerges(List.of(merge)));
+      return facts.joinMerge(merge);
     }
   }
 

@@ -38,23 +38,14 @@ public sealed interface Result {
       long firstDecidedAtMillis,
       String primaryId)
       implements Result {
-    public Saved(
-        long version,
-        int epoch,
-        int ownerId,
-        long savedAtMillis,
-        boolean omitsPosition,
-        long firstDecidedAtMillis) {
-      this(version, epoch, ownerId, savedAtMillis, omitsPosition, firstDecidedAtMillis, "");
-    }
 
     public Saved(long version, int epoch, int ownerId, long savedAtMillis) {
-      this(version, epoch, ownerId, savedAtMillis, false, 0);
+      this(version, epoch, ownerId, savedAtMillis, false, 0, "");
     }
 
     public Saved withTime(long newSavedAtMillis) {
       return new Saved(
-          version, epoch, ownerId, newSavedAtMillis, omitsPosition, firstDecidedAtMillis);
+          version, epoch, ownerId, newSavedAtMillis, omitsPosition, firstDecidedAtMillis, "");
     }
 
     @Override
@@ -64,7 +55,7 @@ public sealed interface Result {
     }
 
     public Saved withoutPosition() {
-      return new Saved(version, epoch, ownerId, savedAtMillis, true, firstDecidedAtMillis);
+      return new Saved(version, epoch, ownerId, savedAtMillis, true, firstDecidedAtMillis, "");
     }
   }
 
@@ -76,12 +67,9 @@ public sealed interface Result {
   record Superseded(
       long version, int epoch, int ownerId, long firstDecidedAtMillis, String primaryId)
       implements Result {
-    public Superseded(long version, int epoch, int ownerId, long firstDecidedAtMillis) {
-      this(version, epoch, ownerId, firstDecidedAtMillis, "");
-    }
 
     public Superseded(long version, int epoch, int ownerId) {
-      this(version, epoch, ownerId, 0);
+      this(version, epoch, ownerId, 0, "");
     }
 
     @Override

@@ -73,6 +73,16 @@ public record TrackState(
     return dropped && drop.operator().isEmpty() && drop.decidedAtMillis() != 0;
   }
 
+  /** Returns the result of a request that this version shows, with a time of saving of 0. */
+  public Result.Saved toSaved() {
+    return new Result.Saved(version, epoch, ownerId, 0);
+  }
+
+  /** Returns the result of a request that has changed nothing that this version shows. */
+  public Result.Superseded toSuperseded() {
+    return new Result.Superseded(version, epoch, ownerId);
+  }
+
   public void writeTo(ByteWriter writer) {
     PackedCodec.write(this, writer);
   }

@@ -4,11 +4,19 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** A growable buffer for the variable-length encoding that messages and stored records share. */
 public final class ByteWriter {
   private byte[] bytes = new byte[64];
   private int length;
+
+  /** Returns the bytes that {@code encoder} writes. */
+  public static byte[] encode(Consumer<ByteWriter> encoder) {
+    ByteWriter writer = new ByteWriter();
+    encoder.accept(writer);
+    return writer.toByteArray();
+  }
 
   public ByteWriter writeByte(int value) {
     reserveBytes(1);

@@ -32,7 +32,7 @@ class RequestOrderTest extends SequencedTrack {
             submitRequest(
                 new Request.ManualEntry(
                     entry.operationId(), createOrigin(3), 0, createEntry(3).report())))
-        .isEqualTo(new Result.Saved(result.version(), 1, 1, 0, false, toMillis(1)));
+        .isEqualTo(new Result.Saved(result.version(), 1, 1, 0, false, toMillis(1), ""));
     assertThat(getState().dropped()).isTrue();
   }
 
@@ -311,7 +311,7 @@ class RequestOrderTest extends SequencedTrack {
     assertSaved(createAmendment(51, "EXACT"));
     replaceOwner();
     assertThat(submitRequest(new Request.Drop(ID, drop.operationId(), createOrigin(60))))
-        .isEqualTo(new Result.Saved(2, 1, 1, 0, false, toMillis(2)));
+        .isEqualTo(new Result.Saved(2, 1, 1, 0, false, toMillis(2), ""));
     expireTracksAt(2_401);
     assertSaved(createEntry(2_401));
   }

@@ -76,7 +76,7 @@ class SequencerTest {
     ShardLog standbyLog = ShardLog.fromSnapshot(sequencer.takeBatch());
     Sequencer next = createNextSequencer(standbyLog);
     assertThat(next.sequenceRequest(new Request.Drop("a", 7, ORIGIN, 1), NOW_MILLIS))
-        .isEqualTo(new Result.Saved(2, EPOCH, OWNER_ID, 0, false, NOW_MILLIS));
+        .isEqualTo(new Result.Saved(2, EPOCH, OWNER_ID, 0, false, NOW_MILLIS, ""));
     assertThat(standbyLog.getTrack("a").dropped()).isFalse();
   }
 
@@ -105,7 +105,7 @@ class SequencerTest {
   void supersededDropDoesNotDropTheRevivedTrackWhenItIsRepeated() {
     submitReport("a", 0, null);
     submitRequest(new Request.Drop("a", 1, ORIGIN));
-    Result superseded = new Result.Superseded(2, EPOCH, OWNER_ID, NOW_MILLIS);
+    Result superseded = new Result.Superseded(2, EPOCH, OWNER_ID, NOW_MILLIS, "");
     assertThat(submitRequest(new Request.Drop("a", 2, new Origin("another", NOW_MILLIS), 1)))
         .isInstanceOf(Result.Superseded.class);
     submitReport("a", 100, null);
@@ -118,7 +118,7 @@ class SequencerTest {
     submitReport("a", 0, null);
     submitRequest(new Request.Drop("a", 1, ORIGIN));
     ShardLog standbyLog = ShardLog.fromSnapshot(sequencer.takeBatch());
-    Result superseded = new Result.Superseded(2, EPOCH, OWNER_ID, NOW_MILLIS);
+    Result superseded = new Result.Superseded(2, EPOCH, OWNER_ID, NOW_MILLIS, "");
     assertThat(submitRequest(new Request.Drop("a", 2, new Origin("another", NOW_MILLIS), 1)))
         .isInstanceOf(Result.Superseded.class);
     assertThat(sequencer.hasChanges()).isTrue();

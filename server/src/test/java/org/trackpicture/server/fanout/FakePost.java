@@ -355,6 +355,6 @@ public final class FakePost implements PostHandle, AutoCloseable {
             request instanceof Request.Drop);
     tracksById.put(track.id(), track);
     fanOut.onTrack(track);
-    return new Result.Saved(track.version(), 1, 0, NOW_MILLIS, false, firstDecidedAtMillis);
+    return new Result.Saved(track.version(), 1, 0, NOW_MILLIS, false, firstDecidedAtMillis, "");
   }
 }
