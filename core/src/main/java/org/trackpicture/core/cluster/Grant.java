@@ -96,7 +96,9 @@ public record Grant(
 
   /** Returns the post ids of {@link #getMembers}. */
   public List<Integer> getMemberIds() {
-    return getMembers().stream().map(Incarnation::postId).toList();
+    return standbys.size() == 1
+        ? List.of(owner.postId(), standby().postId())
+        : List.of(owner.postId(), standby().postId(), getLastStandby().postId());
   }
 
   /** Returns whether this is the grant of {@link Eras#createFenceGrant}, which has no members. */

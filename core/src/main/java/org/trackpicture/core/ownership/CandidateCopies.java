@@ -86,7 +86,9 @@ final class CandidateCopies {
 
   /** Returns the candidates in the order of their addition. */
   List<Incarnation> getCandidates() {
-    return copiesByPost.values().stream().map(copy -> copy.candidate).toList();
+    return isEmpty()
+        ? List.of()
+        : copiesByPost.values().stream().map(copy -> copy.candidate).toList();
   }
 
   boolean addsCandidate(List<Integer> postIds) {

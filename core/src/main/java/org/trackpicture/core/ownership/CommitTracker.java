@@ -73,10 +73,13 @@ final class CommitTracker {
   }
 
   private void computeCommits() {
-    while (requiredNotices.stream().noneMatch(ArrayDeque::isEmpty)) {
+    while (true) {
       long index = Long.MAX_VALUE;
       long savedAtMillis = minSavedAtMillis;
       for (ArrayDeque<Notice> notices : requiredNotices) {
+        if (notices.isEmpty()) {
+          return;
+        }
         index = Math.min(index, notices.getFirst().index());
         savedAtMillis = Math.max(savedAtMillis, notices.getFirst().syncedAtMillis());
       }

@@ -36,6 +36,9 @@ public final class Ownership {
   private final Interval placementCheckInterval = new Interval();
   private final RoleConfirmation roleConfirmation;
 
+  /** The shards in which this post has a role. Only they need each poll. */
+  private List<ShardMember> groupMembers = List.of();
+
   Ownership(
       Clock clock,
       ClusterSettings settings,
@@ -68,6 +71,7 @@ public final class Ownership {
     member.onGrant(grant);
     reconfigurationsByShard.put(grant.shard(), factory.createReconfiguration(member, grant));
     roleConfirmation.onGrant(grant);
+    groupMembers = members.stream().filter(other -> !other.getPartners().isEmpty()).toList();
     updatePartners();
   }
 
@@ -90,10 +94,11 @@ public final class Ownership {
       return;
     }
     long nowMillis = clock.getMonotonicMillis();
-    for (ShardMember member : members) {
+    boolean isCheckDue = partnerCheckInterval.isDue(nowMillis, TimeBase.CHECK_INTERVAL_MILLIS);
+    for (ShardMember member : isCheckDue ? members : groupMembers) {
       member.runDueTasks(nowMillis);
     }
-    if (partnerCheckInterval.isDue(nowMillis, TimeBase.CHECK_INTERVAL_MILLIS)) {
+    if (isCheckDue) {
 
       partnerMonitor.refreshPartners();
       reconfigurationsByShard.values().forEach(Reconfiguration::checkMembers);
@@ -120,7 +125,7 @@ public final class Ownership {
   }
 
   public boolean holdsRole() {
-    return members.stream().anyMatch(member -> !member.getPartners().isEmpty());
+    return !groupMembers.isEmpty();
   }
 
   /** Returns the epoch in which this post sequences {@code shard}, or 0. */

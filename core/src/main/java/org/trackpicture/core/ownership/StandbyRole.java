@@ -205,7 +205,8 @@ final class StandbyRole {
   private boolean passesGate(SyncedIndex synced) {
     IntPredicate hasCopied =
         postId -> copiedIndexesByPost.getOrDefault(postId, -1L) >= synced.index();
-    return synced.gateIds().stream().allMatch(hasCopied::test)
+    return synced.gateIds().isEmpty()
+        || synced.gateIds().stream().allMatch(hasCopied::test)
         || hasCopied.test(grant.owner().postId());
   }
 

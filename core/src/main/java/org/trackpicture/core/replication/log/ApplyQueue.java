@@ -24,6 +24,8 @@ final class ApplyQueue {
   /** A turn of a late log is this much longer, so that it has several updates of most tracks. */
   private static final int COMPACTING_TURN_FACTOR = 8;
 
+  private static final long MAX_ROUND_MILLIS = 100;
+
   private record Turn(ReplicatedLog log, long sinceMillis) {}
 
   /** With equal turns, a busy shard would bear nearly all the delay of a slow post. */
@@ -33,6 +35,9 @@ final class ApplyQueue {
   private final BitSet queuedShards = new BitSet();
   private Workers workers = Workers.SEQUENTIAL;
   private boolean hasBacklog;
+
+  /** A round cannot be interrupted, so it shrinks while the post lacks processor time. */
+  private int roundBytes = BYTES_PER_ROUND;
 
   void setWorkers(Workers workers) {
     this.workers = workers;
@@ -56,10 +61,15 @@ final class ApplyQueue {
     long deadlineMillis = startMillis + TimeBase.TIME_SLICE_MILLIS;
     while (!turns.isEmpty() && clock.getMonotonicMillis() < deadlineMillis) {
       long sinceMillis = turns.element().sinceMillis();
+      long roundStartMillis = clock.getMonotonicMillis();
       applyRound(
           hasBacklog
               && sinceMillis != Long.MIN_VALUE
               && startMillis - sinceMillis > TimeBase.LAG_BOUND_MILLIS);
+      roundBytes =
+          clock.getMonotonicMillis() - roundStartMillis > MAX_ROUND_MILLIS
+              ? Math.max(BYTES_PER_TURN, roundBytes / 4)
+              : Math.min(BYTES_PER_ROUND, roundBytes + BYTES_PER_TURN / 8);
     }
     hasBacklog = !turns.isEmpty();
   }
@@ -69,7 +79,7 @@ final class ApplyQueue {
     List<ReplicatedLog> servedLogs = new ArrayList<>();
     List<DecodeTask> tasks = new ArrayList<>();
     int byteCount = 0;
-    while (!turns.isEmpty() && byteCount < factor * BYTES_PER_ROUND) {
+    while (!turns.isEmpty() && byteCount < factor * roundBytes) {
       ReplicatedLog log = turns.remove().log();
       queuedShards.clear(log.getShard());
       DecodeTask task = log.createDecodeTask((long) factor * BYTES_PER_TURN, compacts);

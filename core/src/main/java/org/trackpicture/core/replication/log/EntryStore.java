@@ -87,7 +87,10 @@ final class EntryStore {
   }
 
   private boolean isSaved(LogPosition position) {
-    return !position.isAfter(savedByEpoch.getOrDefault(position.epoch(), LogPosition.NONE));
+    return !position.isAfter(
+        position.epoch() == commit.epoch()
+            ? commit
+            : savedByEpoch.getOrDefault(position.epoch(), LogPosition.NONE));
   }
 
   private @Nullable LogEntry findFirstEntry(int epoch) {

@@ -42,6 +42,10 @@ public final class LogPreview {
   private SlotEntries slotEntries;
   private long addedByteCount;
 
+  // As of the last poll. Each of the many polls without a change then reads few objects.
+  private boolean isOwner;
+  private boolean hasUnsavedEntries;
+
   // Each follows its median in small steps.
   private long medianAgeMillis;
   private long medianCommitMillis = 2 * MIN_LEAD_MILLIS;
@@ -77,6 +81,9 @@ public final class LogPreview {
 
   /** Follows the commits, and decodes further entries if {@code isEnabled}. */
   public void runDueTasks(boolean isEnabled, long nowMillis) {
+    if (!isEnabled && reader == null && !hasUnsavedEntries) {
+      return;
+    }
     int shard = log.getShard();
     while (!unsavedEntries.isEmpty() && isSaved(unsavedEntries.getFirst().entry())) {
       long commitMillis = nowMillis - unsavedEntries.removeFirst().sinceMillis();
@@ -89,19 +96,20 @@ public final class LogPreview {
       // A new epoch has left the entry out, or the shard has stopped.
       discardPreviews(oldest.sinceMillis());
     }
-    Grant grant = isEnabled ? view.getGrant(shard) : null;
-    int leadMillis = getLeadMillis(grant);
-    if (grant != null && leadMillis >= MIN_LEAD_MILLIS && leadMillis <= MAX_LEAD_MILLIS) {
-      // An owner has its own entries one hop earlier than those of other posts.
-      boolean isOwner = grant.owner().postId() == view.getLocalPostId();
-      if (isOwner || log.getStore().getAddedByteCount() != addedByteCount) {
+    if (!isEnabled || isOwner || log.getStore().getAddedByteCount() != addedByteCount) {
+      Grant grant = isEnabled ? view.getGrant(shard) : null;
+      int leadMillis = getLeadMillis(grant);
+      isOwner = grant != null && grant.owner().postId() == view.getLocalPostId();
+      if (leadMillis >= MIN_LEAD_MILLIS && leadMillis <= MAX_LEAD_MILLIS) {
         addedByteCount = log.getStore().getAddedByteCount();
+        // An owner has its own entries one hop earlier than those of other posts.
         decodeEntries(nowMillis - (isOwner ? leadMillis : 0), nowMillis);
+      } else {
+        reader = null;
       }
-    } else {
-      reader = null;
     }
     oldest = unsavedEntries.peekFirst();
+    hasUnsavedEntries = oldest != null;
     previews.unsavedSinceMillis[shard] = oldest == null ? Long.MAX_VALUE : oldest.sinceMillis();
     previews.lateShards.set(
         shard,

@@ -9,16 +9,18 @@ import org.jspecify.annotations.Nullable;
  * start there; a tree would miss the cache at each level.
  */
 final class SortedEntries {
-  record StoredEntry(LogEntry entry, long addedMillis) {}
+  /** It repeats the entry's end, which saves two cache misses in each step of a search. */
+  record StoredEntry(LogEntry entry, long addedMillis, int endEpoch, long endIndex) {}
 
   private final List<StoredEntry> entries = new ArrayList<>();
 
   /** Returns false if an entry with the same end is present. */
   boolean addEntry(LogEntry entry, long nowMillis) {
-    if (findEntry(entry.end()) != null) {
+    LogPosition end = entry.end();
+    if (findEntry(end) != null) {
       return false;
     }
-    entries.add(countEntriesUpTo(entry.end()), new StoredEntry(entry, nowMillis));
+    entries.add(countEntriesUpTo(end), new StoredEntry(entry, nowMillis, end.epoch(), end.index()));
     return true;
   }
 
@@ -52,7 +54,8 @@ final class SortedEntries {
     // The steps back double until one has passed the position, and the search is then binary.
     for (long step = 1; low < high; step *= 2) {
       int index = (int) Math.max(high - step, (low + high) >>> 1);
-      if (entries.get(index).entry().end().isAfter(position)) {
+      StoredEntry stored = entries.get(index);
+      if (new LogPosition(stored.endEpoch(), stored.endIndex()).isAfter(position)) {
         high = index;
       } else {
         low = index + 1;
