@@ -39,10 +39,14 @@ final class HeapSizer {
   /** The least use of the old generation since the last marking. */
   private long liveBytes = Long.MAX_VALUE;
 
-  /** Blocks during a marking. It does nothing in a JVM without the options of a post. */
-  void checkHeap(long trackCount) {
+  /**
+   * Blocks during a marking. It does nothing in a JVM without the options of a post.
+   *
+   * @param slowdown see {@link ProcessorPressure}. A post that lacks processor time marks less often.
+   */
+  void checkHeap(long trackCount, double slowdown) {
     long oldBytes = oldPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
-    if (isMarkingDue(oldBytes) && readOption("ExplicitGCInvokesConcurrent").equals("true")) {
+    if (isMarkingDue(oldBytes, slowdown) && readOption("ExplicitGCInvokesConcurrent").equals("true")) {
       long freePercent =
           computeFreePercent(trackCount, oldBytes, Runtime.getRuntime().totalMemory());
       options.setVMOption("MinHeapFreeRatio", Long.toString(Math.min(maxFreePercent, freePercent)));
@@ -51,10 +55,10 @@ final class HeapSizer {
   }
 
   /** Returns true once for each portion of garbage in the old generation. */
-  boolean isMarkingDue(long oldBytes) {
+  boolean isMarkingDue(long oldBytes, double slowdown) {
     liveBytes = Math.min(liveBytes, oldBytes);
     if (oldBytes - liveBytes
-        < Math.max(MIN_GARBAGE_BYTES, liveBytes / LIVE_BYTES_PER_GARBAGE_BYTE)) {
+        < slowdown * Math.max(MIN_GARBAGE_BYTES, liveBytes / LIVE_BYTES_PER_GARBAGE_BYTE)) {
       return false;
     }
     liveBytes = Long.MAX_VALUE;

@@ -104,10 +104,12 @@ public final class PostServer implements AutoCloseable {
       }
       registerComponent(new PeerFile(directory.getPeerFile(), peers));
       for (Path file : config.getRosterCopyFiles()) {
+        PolledFile.Encoder encoder =
+            PolledFile.createCachingEncoder(this::createRosterCopy, this::encodeRosterCopy);
         registerComponent(
             file.equals(config.getPreallocatedRosterFile())
-                ? PolledFile.createPreallocated(file, this::encodeRosterCopy)
-                : new PolledFile(file, this::encodeRosterCopy));
+                ? PolledFile.createPreallocated(file, encoder)
+                : new PolledFile(file, encoder));
       }
       ClusterSettings settings = config.cluster().createSettings();
       AccessControl accessControl =
@@ -198,7 +200,9 @@ public final class PostServer implements AutoCloseable {
         new PeriodicTask(
             "heap-sizer",
             HeapSizer.INTERVAL_MILLIS,
-            () -> heapSizer.checkHeap(AlarmMonitor.getTrackCount(server.getStatus()))));
+            () ->
+                heapSizer.checkHeap(
+                    AlarmMonitor.getTrackCount(server.getStatus()), server.protocol.getSlowdown())));
     server
         .registerComponent(new WarmUp())
         .startThread(server, config.dataDirectory().resolve(WarmUp.DIRECTORY_NAME));
@@ -372,15 +376,14 @@ public final class PostServer implements AutoCloseable {
   /**
    * The installed roster is not copied, so that replacing a wrong {@code cluster.toml} undoes it.
    */
-  private byte[] encodeRosterCopy() {
+  private byte[] encodeRosterCopy(RosterCopy copy) {
+    return copy.roster().supersedes(config.cluster().roster()) ? copy.encodeFile() : new byte[0];
+  }
+
+  private RosterCopy createRosterCopy() {
     Roster roster = peers.getRoster();
-    return !roster.supersedes(config.cluster().roster())
-        ? new byte[0]
-        : new RosterCopy(
-                config.cluster().clusterId(),
-                roster,
-                roster.posts().stream().map(peers::getAddress).toList())
-            .encodeFile();
+    return new RosterCopy(
+        config.cluster().clusterId(), roster, roster.posts().stream().map(peers::getAddress).toList());
   }
 
   private ApiSettings createApiSettings() throws IOException {

@@ -282,7 +282,10 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
       runIteration(post::onDatagram);
       checkStarvation();
       starvation.yieldToEventLoops();
-      sleptNanos += sleepUntil(startNanos + (long) (POLL_INTERVAL_NANOS * getSlowdown()));
+      devices.storage().endPauseIfDue();
+      // An unready post has no load, and its warm-up needs the processor.
+      double slowdown = isUnready.getAsBoolean() ? ProcessorPressure.MAX_SLOWDOWN : getSlowdown();
+      sleptNanos += sleepUntil(startNanos + (long) (POLL_INTERVAL_NANOS * slowdown));
       reportStall(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     }
     post.storePicture();

@@ -26,7 +26,10 @@ final class WarmUp implements AutoCloseable {
   private static final int MIN_POST_COUNT = 12;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
-  private static final long MAX_DURATION_MILLIS = 50_000;
+
+  /** The compilers need 25 s on two free cores, and three times that where posts share them. */
+  private static final long MAX_DURATION_MILLIS = 85_000;
+
   private static final long IDLE_MILLIS = 1_500;
 
   /** A post that shows more updates a second is warmed by its real load. */

@@ -36,7 +36,8 @@ public final class FileStorage implements Storage, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileStorage.class);
   private static final long QUEUE_CAPACITY_BYTES = 64L << 20;
   // Limits the CPU time that fsync costs on a fast disk; see journal/storage.md.
-  private static final long MIN_SYNC_INTERVAL_NANOS = 8_000_000;
+  private static final long MIN_SYNC_INTERVAL_NANOS = 10_000_000;
+  private static final long MAX_SYNC_INTERVAL_NANOS = 14_000_000;
   private static final int STALL_CHECK_INTERVAL_MILLIS = 250;
   private static final long CLOSE_TIMEOUT_MILLIS = 5_000;
 
@@ -62,6 +63,8 @@ public final class FileStorage implements Storage, Closeable {
   private final AtomicLong checkpointCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
   private volatile long syncedSequence;
+  private volatile long batchStartNanos;
+  private volatile boolean isPausing;
   // Only the log thread uses these.
   private FrameWriter logFile;
   private boolean failing;
@@ -215,6 +218,13 @@ public final class FileStorage implements Storage, Closeable {
     queue.addCheckpoint(records);
   }
 
+  /** Call it after a burst of records. A sync that starts then delays them least. */
+  public void endPauseIfDue() {
+    if (isPausing && System.nanoTime() - batchStartNanos >= MIN_SYNC_INTERVAL_NANOS) {
+      LockSupport.unpark(logThread);
+    }
+  }
+
   /** Postpones a checkpoint that is due only by its interval. */
   public void deferCheckpoint() {
     queue.deferCheckpoint();
@@ -307,7 +317,10 @@ public final class FileStorage implements Storage, Closeable {
     syncCount.incrementAndGet();
     syncNanos.addAndGet(elapsedNanos);
     syncedSequence = batch.firstSequence() + batch.records().size() - 1;
-    LockSupport.parkNanos(MIN_SYNC_INTERVAL_NANOS - elapsedNanos);
+    batchStartNanos = startNanos;
+    isPausing = true;
+    LockSupport.parkNanos(MAX_SYNC_INTERVAL_NANOS - elapsedNanos);
+    isPausing = false;
   }
 
   /** Continues in a new log file at once; the checkpoint is written in the background. */

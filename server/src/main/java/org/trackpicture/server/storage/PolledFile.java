@@ -6,6 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -27,6 +30,29 @@ public final class PolledFile implements AutoCloseable {
   /** Encodes the present contents of the file. */
   public interface Encoder {
     byte[] encodeContents() throws IOException;
+  }
+
+  /** Encodes one value of the contents. */
+  public interface ValueEncoder<T> {
+    byte[] encodeValue(T value) throws IOException;
+  }
+
+  /** Encodes the value of {@code source} only when it has changed. It serves one file. */
+  public static <T> Encoder createCachingEncoder(Supplier<T> source, ValueEncoder<T> encoder) {
+    return new Encoder() {
+      private @Nullable T encodedValue;
+      private byte[] contents = {};
+
+      @Override
+      public byte[] encodeContents() throws IOException {
+        T value = source.get();
+        if (!Objects.equals(value, encodedValue)) {
+          contents = encoder.encodeValue(value);
+          encodedValue = value;
+        }
+        return contents;
+      }
+    };
   }
 
   private interface Writer {

@@ -27,8 +27,8 @@ public final class PeerFile implements AutoCloseable {
     polledFile =
         new PolledFile(
             file,
-            () ->
-                MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(directory.getEntries()));
+            PolledFile.createCachingEncoder(
+                directory::getEntries, MAPPER.writerWithDefaultPrettyPrinter()::writeValueAsBytes));
   }
 
   /** A damaged file does not stop the post, since the entries can be learned again. */

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class HeapSizerTest {
   private static long[] findMarkings(long... oldMebibytes) {
     HeapSizer sizer = new HeapSizer();
-    return LongStream.of(oldMebibytes).filter(size -> sizer.isMarkingDue(size << 20)).toArray();
+    return LongStream.of(oldMebibytes).filter(size -> sizer.isMarkingDue(size << 20, 1)).toArray();
   }
 
   @Test
@@ -27,6 +27,14 @@ class HeapSizerTest {
   @Test
   void markingAwaitsGarbageAboveWhatTheLastOneLeft() {
     assertThat(findMarkings(60, 83, 84, 85, 70, 93, 94)).containsExactly(84, 94);
+  }
+
+  @Test
+  void postUnderPressureAwaitsMoreGarbage() {
+    HeapSizer sizer = new HeapSizer();
+
+    assertThat(LongStream.of(60, 84, 131, 132).filter(size -> sizer.isMarkingDue(size << 20, 3)))
+        .containsExactly(132L);
   }
 
   @Test
