@@ -209,11 +209,12 @@ public final class PlacementPolicy {
   private void placeRelay(int radioId) {
     int presentId = relayIds[radioId];
     load.addRelay(radioId, presentId, -1);
-    int[] fastIds = IntStream.of(availableIds).filter(id -> !posts.get(id).radio()).toArray();
+    int[] fastIds = IntStream.range(0, posts.size()).filter(id -> !posts.get(id).radio()).toArray();
     long radioIndex = posts.subList(0, radioId).stream().filter(Candidate::radio).count();
     int firstId = fastIds.length == 0 ? 0 : fastIds[Math.floorMod(-1 - radioIndex, fastIds.length)];
     List<Integer> ranking =
         IntStream.of(fastIds)
+            .filter(id -> posts.get(id).isAvailable())
             .mapToObj(id -> rateRelay(radioId, id, false))
             .sorted(
                 Choice.ORDER.thenComparingInt(
@@ -239,8 +240,13 @@ public final class PlacementPolicy {
     Integer backupId =
         ranking.stream()
             .skip(1)
-            // Each radio starts after its own relay, so that none is left with only that.
-            .sorted(Comparator.comparingInt(id -> Math.floorMod(ranking.get(0) - id, posts.size())))
+            // Among relays each radio starts after its own, so that none is left with only that.
+            .sorted(
+                Comparator.comparingInt(
+                    id ->
+                        load.getRelayedRadioCount(id) == 0
+                            ? -id
+                            : Math.floorMod(ranking.get(0) - id, posts.size())))
             .map(
                 id ->
                     new Choice(
@@ -336,18 +342,19 @@ public final class PlacementPolicy {
     boolean isRadioStarting =
         posts.get(radioId).health() == Health.CATCHING_UP || (isBackup && areFewPostsStable());
     double linkUse = load.getBaseLinkUse(postId, load.getRelayKbps(radioId));
-    // Radios that start together can choose the same post, which then has the highest load.
-    int otherRadioCount = load.getRelayedRadioCount(postId);
-    double discountMillis = otherRadioCount > 0 ? OWNER_DISCOUNT_MILLIS : RADIO_DISCOUNT_MILLIS;
+    // Small differences, on which the radios disagree, would put two first choices on one post.
+    boolean isFirstChoice = posts.get(radioId).relayId() == NO_POST;
     return new Choice(
         postId,
         findViolations(postId, isHolder || isRadioStarting, linkUse, 0)
             + Violation.WRONG_SITE.weighIf(!canServeSite(posts.get(radioId), postId, isHolder))
             + Violation.NOT_PREFERRED.weighIf(!isPreferred(radioId, postId)),
-        getLatencyCost(postId, minDelayMillis)
-            + getLoadPrice(postId, linkUse, load.getOwnedShare(postId, 0))
-            + RELAYED_RADIO_PRICE_MILLIS * otherRadioCount
-            - (isHolder ? discountMillis : 0));
+        RELAYED_RADIO_PRICE_MILLIS * load.getRelayedRadioCount(postId)
+            + (isFirstChoice
+                ? 2 * DISPLACEMENT_PRICE_MILLIS * getDelayClass(postId)
+                : getLatencyCost(postId, minDelayMillis)
+                    + getLoadPrice(postId, linkUse, load.getOwnedShare(postId, 0))
+                    - (isHolder ? RADIO_DISCOUNT_MILLIS : 0)));
   }
 
   private Choice rateOwner(int shard, int postId) {

@@ -42,11 +42,13 @@ final class HeapSizer {
   /**
    * Blocks during a marking. It does nothing in a JVM without the options of a post.
    *
-   * @param slowdown see {@link ProcessorPressure}. A post that lacks processor time marks less often.
+   * @param slowdown see {@link ProcessorPressure}. A post that lacks processor time marks less
+   *     often.
    */
   void checkHeap(long trackCount, double slowdown) {
     long oldBytes = oldPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
-    if (isMarkingDue(oldBytes, slowdown) && readOption("ExplicitGCInvokesConcurrent").equals("true")) {
+    if (isMarkingDue(oldBytes, slowdown)
+        && readOption("ExplicitGCInvokesConcurrent").equals("true")) {
       long freePercent =
           computeFreePercent(trackCount, oldBytes, Runtime.getRuntime().totalMemory());
       options.setVMOption("MinHeapFreeRatio", Long.toString(Math.min(maxFreePercent, freePercent)));

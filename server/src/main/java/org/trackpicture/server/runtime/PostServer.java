@@ -202,7 +202,8 @@ public final class PostServer implements AutoCloseable {
             HeapSizer.INTERVAL_MILLIS,
             () ->
                 heapSizer.checkHeap(
-                    AlarmMonitor.getTrackCount(server.getStatus()), server.protocol.getSlowdown())));
+                    AlarmMonitor.getTrackCount(server.getStatus()),
+                    server.protocol.getSlowdown())));
     server
         .registerComponent(new WarmUp())
         .startThread(server, config.dataDirectory().resolve(WarmUp.DIRECTORY_NAME));
@@ -383,7 +384,9 @@ public final class PostServer implements AutoCloseable {
   private RosterCopy createRosterCopy() {
     Roster roster = peers.getRoster();
     return new RosterCopy(
-        config.cluster().clusterId(), roster, roster.posts().stream().map(peers::getAddress).toList());
+        config.cluster().clusterId(),
+        roster,
+        roster.posts().stream().map(peers::getAddress).toList());
   }
 
   private ApiSettings createApiSettings() throws IOException {
