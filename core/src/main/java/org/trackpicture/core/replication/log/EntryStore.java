@@ -87,10 +87,7 @@ final class EntryStore {
   }
 
   private boolean isSaved(LogPosition position) {
-    return !position.isAfter(
-        position.epoch() == commit.epoch()
-            ? commit
-            : savedByEpoch.getOrDefault(position.epoch(), LogPosition.NONE));
+    return !position.isAfter(savedByEpoch.getOrDefault(position.epoch(), LogPosition.NONE));
   }
 
   private @Nullable LogEntry findFirstEntry(int epoch) {
