@@ -78,7 +78,8 @@ final class AccuracyCoder {
     int alternateIndex = track.getVariable(ALTERNATE) - 1;
     track.setVariable(ALTERNATE, previousIndex + 1);
     if (alternateIndex >= 0
-        && selectField(Field.IS_ALTERNATE, getHistoryClass())
+        && model
+            .selectField(Field.IS_ALTERNATE, getHistoryClass())
             .codeFlag(accuracy.equals(accuracies.useValue(alternateIndex)))) {
       return accuracies.useValue(alternateIndex);
     }
@@ -87,7 +88,7 @@ final class AccuracyCoder {
 
   /** {@code sensorClass} identifies tracks that probably have the same sensor. */
   Accuracy codeAccuracy(Accuracy accuracy, Accuracy previous, int context, int sensorClass) {
-    selectField(Field.INDEX, context);
+    model.selectField(Field.INDEX, context);
     if (stream.model != StreamState.Model.SMALL) {
       model.addContexts(
           combineContexts(sensorClass, context),
@@ -119,7 +120,9 @@ final class AccuracyCoder {
     form =
         Double.compare(value, previous) == 0 ? UNCHANGED : Double.isNaN(value) ? NOT_STATED : form;
     form =
-        selectField(Field.FORM, 2 * valueIndex + toBit(Double.isNaN(previous))).codeSymbol(form, 3);
+        model
+            .selectField(Field.FORM, 2 * valueIndex + toBit(Double.isNaN(previous)))
+            .codeSymbol(form, 3);
     if (form > MAX_EXPONENT) {
       return form == UNCHANGED ? previous : Double.NaN;
     }
@@ -127,10 +130,8 @@ final class AccuracyCoder {
     return Accuracy.fromCode(
         base
             + unit
-                * selectField(Field.DIFFERENCE, toOctave(base / unit) / 2).codeSigned(difference));
-  }
-
-  private ValueModel selectField(Field field, int context) {
-    return model.selectContext(combineContexts(context, field.ordinal()));
+                * model
+                    .selectField(Field.DIFFERENCE, toOctave(base / unit) / 2)
+                    .codeSigned(difference));
   }
 }

@@ -1,6 +1,7 @@
 package org.trackpicture.core.codec;
 
 import static org.trackpicture.core.codec.Quantizers.combineContexts;
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,6 @@ import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Lineage;
 import org.trackpicture.core.track.Quality;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /** Codes the attributes of a new track, or those of a known track after a change. */
 final class AttributeCoder {
@@ -92,9 +92,7 @@ final class AttributeCoder {
     int affiliation =
         selectPart(Part.AFFILIATION, combineContexts(domain, previous.affiliation().ordinal()))
             .codeSymbol(attributes.affiliation().ordinal(), 3);
-    if (affiliation >= AFFILIATIONS.length) {
-      throw new MalformedDataException("ordinal " + affiliation + " is not an Affiliation");
-    }
+    checkLimit("affiliation ordinal", affiliation, AFFILIATIONS.length - 1);
     boolean sameLabel =
         selectPart(Part.SAME_LABEL, combineContexts(domain, previousDomain))
             .codeFlag(attributes.label().equals(previous.label()));
@@ -241,9 +239,10 @@ final class AttributeCoder {
     if (previous.equals(Quality.NONE)) {
       return codeWholeQuality(quality.withAccuracy(Accuracy.NONE)).withAccuracy(accuracy);
     }
+    long validityChange = (long) quality.validitySeconds() - previous.validitySeconds();
     return new Quality(
         accuracy,
-        (int) codeDifference(1, quality.validitySeconds(), previous.validitySeconds()),
+        previous.validitySeconds() + (int) selectPart(Part.QUALITY, 1).codeSigned(validityChange),
         selectPart(Part.QUALITY, 2).codeFlag(quality.isPressureAltitude()),
         selectPart(Part.QUALITY, 3).codeFlag(quality.isUndated()),
         "");
@@ -252,10 +251,6 @@ final class AttributeCoder {
   private Quality codeWholeQuality(Quality quality) {
     return sharedRecordCoder.codeValue(
         quality, Quality::writeTo, Quality::readFrom, DOMAINS.length + 1);
-  }
-
-  private long codeDifference(int context, long value, long previous) {
-    return previous + selectPart(Part.QUALITY, context).codeSigned(value - previous);
   }
 
   private ValueModel selectPart(Part part, int context) {

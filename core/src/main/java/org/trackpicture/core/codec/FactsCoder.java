@@ -1,5 +1,7 @@
 package org.trackpicture.core.codec;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +20,6 @@ import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Origin;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * Codes the facts that a version carries. Nearly all follow from its view, its observation and the
@@ -107,24 +108,16 @@ final class FactsCoder {
     List<SourceFacts> previousSources = isFirst ? List.of() : previous.facts().sources();
     int count =
         selectPart(Part.SOURCE_COUNT, previousSources.size()).codeCount(actualSources.size());
-    if (count > MAX_SOURCE_COUNT) {
-      throw new MalformedDataException("source count " + count + " exceeds " + MAX_SOURCE_COUNT);
-    }
+    checkLimit("source count", count, MAX_SOURCE_COUNT);
     List<SourceFacts> sources = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       SourceFacts predicted =
           count > 1 && index < previousSources.size() ? previousSources.get(index) : null;
       SourceFacts actual = index < actualSources.size() ? actualSources.get(index) : NO_SOURCE;
       SourceFacts key = codeKey(actual, predicted == null ? coded.source() : predicted.source());
-      SourceFacts base = isFirst ? null : previous.facts().findSource(key.source());
-      sources.add(
-          codeSource(
-              actual,
-              key,
-              base == null ? NO_SOURCE : base,
-              shown,
-              stream.precision.toMillis(time),
-              context));
+      SourceFacts held = isFirst ? null : previous.facts().findSource(key.source());
+      SourceFacts base = Objects.requireNonNullElse(held, NO_SOURCE);
+      sources.add(codeSource(actual, key, base, shown, stream.precision.toMillis(time), context));
     }
     return StoredFacts.of(
         codeRemainder(facts, previous.facts(), coded.decisions()).withSources(List.copyOf(sources)),
@@ -266,12 +259,9 @@ final class FactsCoder {
             textContext);
     List<Event> events = new ArrayList<>();
     for (Event event : coded.events()) {
-      events.add(
-          event.withDetail(
-              codeDetail(
-                  stream.coder.isEncoding()
-                      ? actual.events().get(events.size()).content().detail()
-                      : "")));
+      String detail =
+          stream.coder.isEncoding() ? actual.events().get(events.size()).content().detail() : "";
+      events.add(event.withDetail(codeDetail(detail)));
     }
     return coded.withEvents(List.copyOf(events));
   }

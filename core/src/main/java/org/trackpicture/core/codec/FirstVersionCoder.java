@@ -1,7 +1,5 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.Quantizers.combineContexts;
-
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.wire.Hashes;
 
@@ -40,7 +38,8 @@ final class FirstVersionCoder {
   long codeVersion(long version, long shardHint, int domain) {
     lastGeneration[0] +=
         (int)
-            selectField(Field.GENERATION, 0)
+            model
+                .selectField(Field.GENERATION, 0)
                 .codeSigned(Generations.getGeneration(version) - lastGeneration[0]);
     long generationStart = lastGeneration[0] * GENERATION_SIZE;
     long counter = codeCounter(version - generationStart, shardHint, domain);
@@ -49,20 +48,22 @@ final class FirstVersionCoder {
   }
 
   private long codeCounter(long counter, long shardHint, int domain) {
-    if (selectField(Field.IS_SMALL, domain).codeFlag(counter >>> SMALL_COUNTER_BITS == 0)) {
-      return selectField(Field.SMALL_COUNTER, domain).codeSymbol((int) counter, SMALL_COUNTER_BITS);
+    if (model.selectField(Field.IS_SMALL, domain).codeFlag(counter >>> SMALL_COUNTER_BITS == 0)) {
+      return model
+          .selectField(Field.SMALL_COUNTER, domain)
+          .codeSymbol((int) counter, SMALL_COUNTER_BITS);
     }
     int offset = BASES_PER_CLASS * Math.floorMod(Hashes.mixBits(shardHint), CLASS_COUNT);
     int rank = 0;
     while (rank < BASES_PER_CLASS && Math.abs(counter - bases[offset + rank]) > MAX_NEAR_DISTANCE) {
       rank++;
     }
-    rank = selectField(Field.BASE, 0).codeSymbol(rank, 2);
+    rank = model.selectField(Field.BASE, 0).codeSymbol(rank, 2);
     if (rank < BASES_PER_CLASS) {
       int base = bases[offset + rank];
-      return base + selectField(Field.DIFFERENCE, 0).codeSigned(counter - base);
+      return base + model.selectField(Field.DIFFERENCE, 0).codeSigned(counter - base);
     }
-    long result = selectField(Field.COUNTER, domain).codeUnsigned(counter);
+    long result = model.selectField(Field.COUNTER, domain).codeUnsigned(counter);
     bases[offset + 1] = bases[offset];
     bases[offset] = (int) result;
     return result;
@@ -71,9 +72,5 @@ final class FirstVersionCoder {
   /** Returns the magnitude of the counter that was coded last, in half octaves. */
   int getLastCounterClass() {
     return lastCounterClass;
-  }
-
-  private ValueModel selectField(Field field, int context) {
-    return model.selectContext(combineContexts(context, field.ordinal()));
   }
 }

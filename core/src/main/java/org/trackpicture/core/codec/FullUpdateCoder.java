@@ -6,6 +6,7 @@ import static org.trackpicture.core.codec.ObservationFields.SPEED_BIT;
 import static org.trackpicture.core.codec.Quantizers.toBit;
 import static org.trackpicture.core.codec.Quantizers.toOctave;
 import static org.trackpicture.core.codec.ScalarCoder.MAX_REST_CLASS;
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
 
 import org.agrona.collections.IntArrayList;
 import org.trackpicture.core.track.Angles;
@@ -13,7 +14,6 @@ import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RoundingSteps;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * The full model of an update, which keeps {@link TrackVariables}. It codes the time, the speed,
@@ -77,9 +77,7 @@ final class FullUpdateCoder implements UpdateCoder {
     for (int index = 0; index < slots.size(); index++) {
       int slot = slots.getInt(index);
       int count = timingCoder.codeStateCount(slot, plan.countStates(repeatedSlots.size()));
-      if (repeatedSlots.size() + count > MAX_UPDATE_COUNT) {
-        throw new MalformedDataException("a frame has over " + MAX_UPDATE_COUNT + " updates");
-      }
+      checkLimit("update count", repeatedSlots.size() + count, MAX_UPDATE_COUNT);
       for (; count > 0; count--) {
         repeatedSlots.addInt(slot);
       }

@@ -1,8 +1,9 @@
 package org.trackpicture.core.codec;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * A part of what a stream has learned. A {@link LogDecoder} and a {@link CodecSnapshot} continue
@@ -34,11 +35,7 @@ interface LearnedState {
       public void readFrom(ByteReader reader) {
         int index = -1;
         for (int gap = reader.readUnsignedInt(); gap != 0; gap = reader.readUnsignedInt()) {
-          if (gap >= values.length - index) {
-            throw new MalformedDataException(
-                "gap " + gap + " exceeds a model of length " + values.length);
-          }
-          index += gap;
+          index = checkLimit("model index", (long) index + gap, values.length - 1);
           values[index] = (int) reader.readSigned();
         }
       }

@@ -1,5 +1,7 @@
 package org.trackpicture.core.codec;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -35,10 +37,7 @@ public final class LogDecoder {
   public static LogDecoder restoreDecoder(
       Precision precision, Collection<TrackState> states, byte[] savedState) {
     ByteReader reader = new ByteReader(savedState);
-    int slotCount = reader.readUnsignedInt();
-    if (slotCount > MAX_SLOT_COUNT) {
-      throw new MalformedDataException("slotCount " + slotCount + " exceeds " + MAX_SLOT_COUNT);
-    }
+    int slotCount = checkLimit("slotCount", reader.readUnsigned(), MAX_SLOT_COUNT);
     @Nullable TrackState[] statesBySlot = new TrackState[slotCount];
     long slot = 0;
     long lastSlotOfRun = 0;

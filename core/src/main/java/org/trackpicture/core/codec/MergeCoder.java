@@ -1,5 +1,7 @@
 package org.trackpicture.core.codec;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.trackpicture.core.facts.MergeState;
@@ -36,14 +38,13 @@ final class MergeCoder {
 
   /** Returns {@code merges}, except for what an operator has newly decided about them. */
   List<MergeState> codeMerges(List<MergeState> merges, List<MergeState> previous, long timeMillis) {
-    if (selectPart(Part.IS_UNCHANGED, Math.min(1, previous.size()))
+    if (model
+        .selectField(Part.IS_UNCHANGED, Math.min(1, previous.size()))
         .codeFlag(merges.equals(previous))) {
       return previous;
     }
-    int count = selectPart(Part.COUNT, previous.size()).codeCount(merges.size());
-    if (count > MAX_MERGE_COUNT) {
-      throw new MalformedDataException("merge count " + count + " exceeds " + MAX_MERGE_COUNT);
-    }
+    int count = model.selectField(Part.COUNT, previous.size()).codeCount(merges.size());
+    checkLimit("merge count", count, MAX_MERGE_COUNT);
     List<MergeState> coded = new ArrayList<>();
     int knownCount = 0;
     for (int index = 0; index < count; index++) {
@@ -51,12 +52,14 @@ final class MergeCoder {
       MergeState base = knownCount < previous.size() ? previous.get(knownCount) : null;
       boolean isKnown =
           base != null
-              && selectPart(Part.IS_KNOWN, count - previous.size())
+              && model
+                  .selectField(Part.IS_KNOWN, count - previous.size())
                   .codeFlag(actual.withPhase(base.phase()).equals(base));
       knownCount += Quantizers.toBit(isKnown);
       MergeState merge = base != null && isKnown ? base : codeNewMerge(actual, timeMillis);
       int phase =
-          selectPart(Part.PHASE, isKnown ? merge.phase().ordinal() : -1)
+          model
+              .selectField(Part.PHASE, isKnown ? merge.phase().ordinal() : -1)
               .codeSymbol(actual.phase().ordinal(), 2);
       coded.add(merge.withPhase(PHASES[phase]));
     }
@@ -72,7 +75,8 @@ final class MergeCoder {
     return new MergeState(
         aliasId,
         primaryId,
-        timeMillis - selectPart(Part.AGE, 0).codeSigned(timeMillis - actual.startedAtMillis()),
+        timeMillis
+            - model.selectField(Part.AGE, 0).codeSigned(timeMillis - actual.startedAtMillis()),
         Phase.MERGING,
         Origin.NONE,
         false,
@@ -80,12 +84,8 @@ final class MergeCoder {
   }
 
   private String codeId(String trackId, int context) {
-    return selectPart(Part.HAS_ID, context).codeFlag(!trackId.isEmpty())
+    return model.selectField(Part.HAS_ID, context).codeFlag(!trackId.isEmpty())
         ? idCoder.codeText(trackId, -1)
         : "";
-  }
-
-  private ValueModel selectPart(Part part, int context) {
-    return model.selectContext(Quantizers.combineContexts(context, part.ordinal()));
   }
 }

@@ -31,9 +31,8 @@ record RecordCoder(RangeCoder coder, TextCoder textCoder) {
       Function<ByteReader, T> valueReader,
       int context) {
     if (coder.isEncoding()) {
-      ByteWriter writer = new ByteWriter();
-      valueWriter.accept(value, writer);
-      textCoder.codeText(new String(writer.toByteArray(), StandardCharsets.ISO_8859_1), context);
+      byte[] bytes = ByteWriter.encode(writer -> valueWriter.accept(value, writer));
+      textCoder.codeText(new String(bytes, StandardCharsets.ISO_8859_1), context);
       return value;
     }
     return valueReader.apply(

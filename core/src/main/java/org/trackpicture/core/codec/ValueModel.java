@@ -1,5 +1,7 @@
 package org.trackpicture.core.codec;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
@@ -86,10 +88,7 @@ final class ValueModel {
   }
 
   static int requireCount(long count) {
-    if (count < 0 || count > MAX_COUNT) {
-      throw new MalformedDataException("count " + count + " is outside 0.." + MAX_COUNT);
-    }
-    return (int) count;
+    return checkLimit("count", count, MAX_COUNT);
   }
 
   long codeSigned(long value) {
@@ -156,5 +155,10 @@ final class ValueModel {
     return hasThreeContexts
         ? Logistic.codeBit(coder, weights, firstRow + node, secondRow + node, thirdRow + node, bit)
         : Logistic.codeBit(coder, weights, firstRow + node, bit);
+  }
+
+  /** Selects the context of one {@code field} among those that share this model. */
+  ValueModel selectField(Enum<?> field, int context) {
+    return selectContext(Quantizers.combineContexts(context, field.ordinal()));
   }
 }

@@ -1,5 +1,7 @@
 package org.trackpicture.core.codec;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -9,7 +11,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /** Recent values, which cost only their index. The clock algorithm chooses the one to replace. */
 final class ValueTable<T> implements LearnedState {
@@ -39,11 +40,7 @@ final class ValueTable<T> implements LearnedState {
 
   /** Both ends must make the same calls, because a use protects a value from replacement. */
   T useValue(int index) {
-    if (index >= values.size()) {
-      throw new MalformedDataException(
-          "table index " + index + " is not less than " + values.size());
-    }
-    usedIndexes.set(index);
+    usedIndexes.set(checkLimit("table index", index, values.size() - 1));
     return values.get(index);
   }
 

@@ -1,5 +1,7 @@
 package org.trackpicture.core.facts;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -21,7 +23,6 @@ import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * Reads the tracks of data formats 1 to 3, and derives facts that give the stored view. Every post
@@ -268,11 +269,7 @@ public final class LegacyTracks {
     isShared = (bits & 64) != 0;
     sources = new ArrayList<>();
     for (int index : new int[] {0, bits & 3, bits >> 2 & 3, bits >> 4 & 3}) {
-      if (index >= names.size()) {
-        throw new MalformedDataException(
-            "source index " + index + " is not less than " + names.size());
-      }
-      sources.add(names.get(index));
+      sources.add(names.get(checkLimit("source index", index, names.size() - 1)));
     }
   }
 

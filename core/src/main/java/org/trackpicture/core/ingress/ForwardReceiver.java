@@ -37,9 +37,6 @@ public final class ForwardReceiver {
     directCopies = new DirectCopyReceiver(clock, settings, messenger, membership, ownership);
     this.ownership = ownership;
     this.ingress = ingress;
-  }
-
-  public void registerHandlers() {
     directCopies.registerHandler();
     ingress.setLocalOwner(this::submitToOwner);
     new ForwardSessions(clock, messenger).registerHandler(this::onForward);
@@ -47,35 +44,28 @@ public final class ForwardReceiver {
   }
 
   private void onForward(int senderId, Forward forward) {
+    ShardRequests requests = forward.requests();
     int resetCount = resetCountsByPeer.getOrDefault(senderId, 0);
     Consumer<List<Result>> onResults =
         results -> {
-          ingress
-              .getTrackLimitMonitor()
-              .recordResults(forward.requests().requests(), results, clock.getMonotonicMillis());
+          long nowMillis = clock.getMonotonicMillis();
+          ingress.getTrackLimitMonitor().recordResults(requests.requests(), results, nowMillis);
           // A restarted sender reuses batch ids, so it must not get its earlier run's answers.
           if (resetCount == resetCountsByPeer.getOrDefault(senderId, 0)) {
+            long number = membership.getLocalIncarnation().number();
+            List<Result> shifted = ForwardAnswer.shiftTimes(results, -forward.baseMillis());
             messenger.sendToMember(
-                senderId,
-                ForwardAnswer.create(
-                    forward.batchId(),
-                    forward.requests(),
-                    membership.getLocalIncarnation().number(),
-                    ForwardAnswer.shiftTimes(results, -forward.baseMillis())));
+                senderId, ForwardAnswer.create(forward.batchId(), requests, number, shifted));
           }
         };
-    if (forward.proxyTimeoutMillis() > 0) {
-      ingress.submitRequests(
-          forward.requests().requests(),
+    long timeoutMillis = forward.proxyTimeoutMillis();
+    if (timeoutMillis > 0) {
+      Batch.Terms terms =
           new Batch.Terms(
-              "post " + senderId,
-              forward.proxyTimeoutMillis(),
-              false,
-              forward.requests().tag(),
-              forward.requests().mayBeSequenced()),
-          onResults);
+              "post " + senderId, timeoutMillis, false, requests.tag(), requests.mayBeSequenced());
+      ingress.submitRequests(requests.requests(), terms, onResults);
     } else {
-      submitToOwner(forward.requests(), onResults);
+      submitToOwner(requests, onResults);
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
@@ -174,24 +175,9 @@ public final class Ingress {
   }
 
   void submitRequests(List<Request> requests, Batch.Terms terms, Consumer<List<Result>> onResults) {
-    if (requests.isEmpty() || !localPost.hasMergedState()) {
-      onResults.accept(
-          Collections.nCopies(
-              requests.size(),
-              new Result.Refused(
-                  RefusalReason.RECOVERING, "the post has not yet read the grants from a quorum")));
-      return;
-    }
-    if (pendingRequestCount + requests.size() > MAX_PENDING_REQUEST_COUNT
-        && !FairOrder.areDecisions(requests)) {
-      onResults.accept(
-          Collections.nCopies(
-              requests.size(),
-              new Result.Refused(
-                  RefusalReason.OVERLOADED,
-                  "the post would exceed its limit of "
-                      + MAX_PENDING_REQUEST_COUNT
-                      + " pending requests")));
+    Result refusal = checkSubmission(requests);
+    if (refusal != null) {
+      onResults.accept(Collections.nCopies(requests.size(), refusal));
       return;
     }
     pendingRequestCount += requests.size();
@@ -208,14 +194,9 @@ public final class Ingress {
       Batch batch = batchesByShard.get(shard);
       if (batch == null || batch.requests.size() == maxBatchRequestCount) {
         Grant grant = view.getGrant(shard);
-        batch =
-            new Batch(
-                nextBatchId++,
-                shard,
-                grant == null ? 0 : grant.generation(),
-                submission,
-                clock,
-                batch == null ? terms : batch.terms.withNextTag());
+        int generation = grant == null ? 0 : grant.generation();
+        Batch.Terms batchTerms = batch == null ? terms : batch.terms.withNextTag();
+        batch = new Batch(nextBatchId++, shard, generation, submission, clock, batchTerms);
         batch.rank = isAlert ? FairOrder.DECISION_RANK : 0;
         batchesByShard.put(shard, batch);
         batches.put(batch.id, batch);
@@ -230,6 +211,20 @@ public final class Ingress {
       }
       unsentBatches.add(batch);
     }
+  }
+
+  private @Nullable Result checkSubmission(List<Request> requests) {
+    if (requests.isEmpty() || !localPost.hasMergedState()) {
+      return new Result.Refused(
+          RefusalReason.RECOVERING, "the post has not yet read the grants from a quorum");
+    }
+    if (pendingRequestCount + requests.size() <= MAX_PENDING_REQUEST_COUNT
+        || FairOrder.areDecisions(requests)) {
+      return null;
+    }
+    return new Result.Refused(
+        RefusalReason.OVERLOADED,
+        "the post would exceed its limit of " + MAX_PENDING_REQUEST_COUNT + " pending requests");
   }
 
   /** Reports a grant that the local voter has accepted, and that is not yet decided. */
@@ -423,21 +418,19 @@ public final class Ingress {
   }
 
   private void refuseBatch(Batch batch) {
-    Grant grant = view.getGrant(batch.shard);
-    Result refusal =
-        batch.refusal != null
-            ? batch.refusal
-            : grant == null
-                ? new Result.Refused(
-                    RefusalReason.RECOVERING, "shard " + batch.shard + " has no owner yet")
-                : new Result.Refused(
-                    RefusalReason.OWNER_UNREACHABLE,
-                    "owner "
-                        + view.getRoster().getPost(grant.owner().postId()).name()
-                        + " of shard "
-                        + batch.shard
-                        + " is unreachable");
+    Result refusal = batch.refusal != null ? batch.refusal : createOwnerRefusal(batch.shard);
     finishBatch(batch, Collections.nCopies(batch.requests.size(), refusal));
+  }
+
+  private Result createOwnerRefusal(int shard) {
+    Grant grant = view.getGrant(shard);
+    if (grant == null) {
+      return new Result.Refused(RefusalReason.RECOVERING, "shard " + shard + " has no owner yet");
+    }
+    String name = view.getRoster().getPost(grant.owner().postId()).name();
+    return new Result.Refused(
+        RefusalReason.OWNER_UNREACHABLE,
+        "owner " + name + " of shard " + shard + " is unreachable");
   }
 
   private void finishBatch(Batch batch, List<Result> results) {

@@ -1,5 +1,7 @@
 package org.trackpicture.core.ingress;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +15,6 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Request.Report;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
 import org.trackpicture.core.wire.PackedCodec;
 
 /**
@@ -112,12 +113,9 @@ final class RequestFormat {
       return new PackedCodec().readValue(reader, Request.class);
     }
     boolean hasTrackId = (header & HAS_TRACK_ID) != 0;
-    int slotIndex = reader.readUnsignedInt();
+
     int slotLimit = Math.min(maxSlotCount, slots.size() + (hasTrackId ? 1 : 0));
-    if (slotIndex >= slotLimit) {
-      throw new MalformedDataException("slot " + slotIndex + " is not below " + slotLimit);
-    }
-    Slot slot = getSlot(slotIndex);
+    Slot slot = getSlot(checkLimit("slot", reader.readUnsigned(), slotLimit - 1));
     Report base = hasTrackId ? previous : slot.report;
     Report report =
         new Report(

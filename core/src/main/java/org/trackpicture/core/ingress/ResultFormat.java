@@ -1,12 +1,13 @@
 package org.trackpicture.core.ingress;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.Iterator;
 import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
 import org.trackpicture.core.wire.PackedCodec;
 
 /**
@@ -98,10 +99,7 @@ final class ResultFormat {
   private Result readVersionedResult(long header, ByteReader reader) {
     if ((header & HAS_OWNER) != 0) {
       ownerId = reader.readUnsignedInt();
-      epoch = (int) (header >>> EPOCH_SHIFT);
-      if (epoch != header >>> EPOCH_SHIFT) {
-        throw new MalformedDataException("epoch " + (header >>> EPOCH_SHIFT) + " exceeds an int");
-      }
+      epoch = checkLimit("epoch", header >>> EPOCH_SHIFT, Integer.MAX_VALUE);
     }
     if ((header & HAS_TIME) != 0) {
       savedAtMillis = reader.readSigned();

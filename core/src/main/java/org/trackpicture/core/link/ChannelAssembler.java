@@ -1,5 +1,7 @@
 package org.trackpicture.core.link;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -33,14 +35,7 @@ final class ChannelAssembler {
   void addChunk(long sequence, Segment.Chunk chunk, Consumer<byte[]> output) {
     Pending next = new Pending(sequence, chunk.bytes());
     if (chunk.previousSequence() != lastSequence) {
-      if (pendingByPreviousSequence.size() >= Segment.WINDOW_SIZE) {
-        throw new MalformedDataException(
-            "more than "
-                + Segment.WINDOW_SIZE
-                + " chunks wait for segment "
-                + lastSequence
-                + "'s successor");
-      }
+      checkLimit("waiting chunk count", pendingByPreviousSequence.size() + 1, Segment.WINDOW_SIZE);
       pendingByPreviousSequence.put(chunk.previousSequence(), next);
       return;
     }

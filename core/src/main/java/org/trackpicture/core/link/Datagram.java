@@ -1,5 +1,7 @@
 package org.trackpicture.core.link;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkRange;
+
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -34,9 +36,7 @@ sealed interface Datagram
   record Offer(SessionIds ids) implements Datagram {
     @Override
     public byte[] encodeDatagram() {
-      ByteWriter writer = new ByteWriter().writeEnum(DatagramKind.OFFER);
-      ids.writeTo(writer);
-      return writer.toByteArray();
+      return ByteWriter.encode(writer -> ids.writeTo(writer.writeEnum(DatagramKind.OFFER)));
     }
   }
 
@@ -63,11 +63,7 @@ sealed interface Datagram
 
     static CapacityProbe readFrom(ByteReader reader) {
       CapacityProbe probe = new CapacityProbe(reader.readBoolean());
-      int paddingBytes = reader.readBytes().length;
-      if (paddingBytes != PADDING_BYTES) {
-        throw new MalformedDataException(
-            "padding has " + paddingBytes + " bytes, expected " + PADDING_BYTES);
-      }
+      checkRange("padding length", reader.readBytes().length, PADDING_BYTES, PADDING_BYTES);
       return probe;
     }
   }

@@ -1,7 +1,5 @@
 package org.trackpicture.core.link;
 
-import org.trackpicture.core.wire.MalformedDataException;
-
 /** The low three bits of a datagram's first byte. The transport carries the protocol version. */
 enum DatagramKind {
   /** A {@link SessionDatagram} that names its session by a tag. */
@@ -25,10 +23,6 @@ enum DatagramKind {
   private static final DatagramKind[] KINDS = values();
 
   static DatagramKind decodeKind(int firstByte) {
-    int ordinal = firstByte & ((1 << BIT_COUNT) - 1);
-    if (ordinal >= KINDS.length) {
-      throw new MalformedDataException("datagram kind " + ordinal + " is unknown");
-    }
-    return KINDS[ordinal];
+    return KINDS[firstByte & ((1 << BIT_COUNT) - 1)];
   }
 }

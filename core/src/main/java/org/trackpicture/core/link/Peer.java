@@ -62,12 +62,9 @@ final class Peer {
   boolean followSelectedPath(long nowMillis) {
     BearerPair newPair = paths.selectPair();
     // Without a path on a working bearer, the traffic takes an intermediate post.
+    int currentIndex = context.bearers().getCurrent().index;
     AccessLink newBearer =
-        context
-            .bearers()
-            .getBearer(
-                Math.max(
-                    context.bearers().getCurrent().index, newPair == null ? 0 : newPair.local()));
+        context.bearers().getBearer(Math.max(currentIndex, newPair == null ? 0 : newPair.local()));
     if (newBearer == bearer && Objects.equals(pair, newPair)) {
       return false;
     }
@@ -125,14 +122,12 @@ final class Peer {
   /** Sends {@code datagram} through {@code intermediateId}, which can be {@link Route#DIRECT}. */
   void transmitDatagram(Datagram datagram, int intermediateId) {
     byte[] bytes = datagram.encodeDatagram();
-    pacer.consumeTokens(
-        intermediateId == Route.DIRECT
-            ? transmitDirectly(bytes)
-            : context
-                .peersById()
-                .apply(intermediateId)
-                .transmitDirectly(
-                    new Datagram.Envelope(DatagramKind.FORWARD, id, bytes).encodeDatagram()));
+    Peer nextHop = this;
+    if (intermediateId != Route.DIRECT) {
+      nextHop = context.peersById().apply(intermediateId);
+      bytes = new Datagram.Envelope(DatagramKind.FORWARD, id, bytes).encodeDatagram();
+    }
+    pacer.consumeTokens(nextHop.transmitDirectly(bytes));
   }
 
   /** Sends {@code datagram} on the selected path, and returns its wire bytes. */

@@ -1,11 +1,12 @@
 package org.trackpicture.core.link;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.Hashes;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * A random linear combination over GF(256) of consecutive segments. Each segment enters as its
@@ -44,13 +45,8 @@ record Repair(long firstSequence, int segmentCount, int seed, byte[] symbol) {
   }
 
   static Repair readFrom(ByteReader reader) {
-    Repair repair =
-        new Repair(
-            Segment.readSequence(reader), reader.readByte(), reader.readByte(), reader.readBytes());
-    if (repair.segmentCount > MAX_SEGMENT_COUNT) {
-      throw new MalformedDataException(
-          "segmentCount " + repair.segmentCount + " exceeds " + MAX_SEGMENT_COUNT);
-    }
-    return repair;
+    long firstSequence = Segment.readSequence(reader);
+    int segmentCount = checkLimit("segmentCount", reader.readByte(), MAX_SEGMENT_COUNT);
+    return new Repair(firstSequence, segmentCount, reader.readByte(), reader.readBytes());
   }
 }

@@ -1,11 +1,12 @@
 package org.trackpicture.core.link;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkRange;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * The unit of acknowledgement, retransmission and repair: at most one chunk of each channel's byte
@@ -55,11 +56,7 @@ record Segment(long sequence, byte[] payload) {
         continue;
       }
       Channel channel = CHANNELS[(int) (header & ((1 << CHANNEL_BIT_COUNT) - 1))];
-      long distance = header >>> CHANNEL_BIT_COUNT;
-      if (distance < 1 || distance > sequence) {
-        throw new MalformedDataException(
-            "chunk distance " + distance + " is outside 1.." + sequence);
-      }
+      long distance = checkRange("chunk distance", header >>> CHANNEL_BIT_COUNT, 1, sequence);
       byte[] bytes = channel == Channel.PICTURE ? reader.readRemainingBytes() : reader.readBytes();
       chunks.add(new Chunk(channel, sequence - distance, bytes));
     }
@@ -76,10 +73,6 @@ record Segment(long sequence, byte[] payload) {
   }
 
   static long readSequence(ByteReader reader) {
-    long sequence = reader.readUnsigned();
-    if (sequence < 1 || sequence > Long.MAX_VALUE / 2) {
-      throw new MalformedDataException("sequence " + sequence + " is outside 1..2^62");
-    }
-    return sequence;
+    return checkRange("sequence", reader.readUnsigned(), 1, Long.MAX_VALUE / 2);
   }
 }

@@ -3,7 +3,6 @@ package org.trackpicture.core.merge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.MergedFacts;
@@ -132,10 +131,9 @@ public final class AliasRouter {
               retriedIndexes.stream().map(requests::get).toList(),
               retries,
               retried -> {
-                IntStream.range(0, retried.size())
-                    .forEach(
-                        position ->
-                            results.set(retriedIndexes.get(position), retried.get(position)));
+                for (int position = 0; position < retried.size(); position++) {
+                  results.set(retriedIndexes.get(position), retried.get(position));
+                }
                 onResults.accept(results);
               });
         });

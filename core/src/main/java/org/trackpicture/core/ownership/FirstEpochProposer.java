@@ -32,7 +32,8 @@ final class FirstEpochProposer {
     for (ShardMember member : members) {
       if (member.getGrant() == null
           && !member.hasProposed()
-          && placement.selectFirstOwner(member.getShard()) == membership.getLocalPostId()) {
+          && membership.getPlanner().selectFirstOwner(member.getShard())
+              == membership.getLocalPostId()) {
         member.proposeNewLog(
             new ShardLog(),
             placement.selectStandbys(member.getShard(), Set.of()),

@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.TimeBase;
@@ -13,6 +13,7 @@ import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
 
 /**
  * Submits again the positions and decisions that a new generation lacks and this post's log of an
@@ -26,16 +27,15 @@ final class LostUpdateResubmitter {
 
   private static final class Resubmission {
     private final int generation;
-    private final ArrayDeque<Request.Restoration> states;
+    private final ArrayDeque<Request.Restoration> states = new ArrayDeque<>();
     private final Interval resubmitInterval = new Interval();
     private long startDeadlineMillis = Long.MAX_VALUE;
 
     /** How many of the first {@code states} are yet to be submitted in this interval. */
     private int dueCount;
 
-    private Resubmission(int generation, ArrayDeque<Request.Restoration> states) {
+    private Resubmission(int generation) {
       this.generation = generation;
-      this.states = states;
     }
   }
 
@@ -61,16 +61,12 @@ final class LostUpdateResubmitter {
   void onGrant(Grant grant, ShardLog log) {
     if (grant.canLackUpdatesOf(Generations.getGeneration(log.getIndex()))
         && !log.getTracks().isEmpty()) {
-      resubmissionsByShard.put(
-          grant.shard(),
-          new Resubmission(
-              grant.generation(),
-              log.getTracks().stream()
-                  .map(
-                      state ->
-                          new Request.Restoration(
-                              state, false, log.getMemberState().getFacts(state, precision)))
-                  .collect(Collectors.toCollection(ArrayDeque::new))));
+      Resubmission resubmission = new Resubmission(grant.generation());
+      for (TrackState state : log.getTracks()) {
+        TrackFacts facts = log.getMemberState().getFacts(state, precision);
+        resubmission.states.add(new Request.Restoration(state, false, facts));
+      }
+      resubmissionsByShard.put(grant.shard(), resubmission);
     }
   }
 

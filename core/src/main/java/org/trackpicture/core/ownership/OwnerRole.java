@@ -1,5 +1,9 @@
 package org.trackpicture.core.ownership;
 
+import static org.trackpicture.core.track.RefusalDetail.Template.LINK_CAPACITY;
+import static org.trackpicture.core.track.RefusalDetail.Template.UNSAVED_BACKLOG;
+import static org.trackpicture.core.track.RefusalReason.OVERLOADED;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,8 +24,6 @@ import org.trackpicture.core.ownership.CommitTracker.Commit;
 import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.replication.log.LogReplication;
 import org.trackpicture.core.track.ObservationHistory;
-import org.trackpicture.core.track.RefusalDetail;
-import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -161,21 +163,15 @@ final class OwnerRole {
     List<Request> requests = submitted.requests();
     long unsavedCount = getUnsavedCount();
     if (unsavedCount > getUnsavedLimit() || pendingResults.size() > MAX_UNSAVED_UPDATE_COUNT) {
-      onResults.accept(
-          Collections.nCopies(
-              requests.size(),
-              RefusalDetail.Template.UNSAVED_BACKLOG.createRefusal(
-                  RefusalReason.OVERLOADED, grant.shard(), unsavedCount)));
+      Result refusal = UNSAVED_BACKLOG.createRefusal(OVERLOADED, grant.shard(), unsavedCount);
+      onResults.accept(submitted.repeatResult(refusal));
       return;
     }
     if (logs.isCongested()
         && requests.stream()
             .allMatch(request -> request instanceof Request.Report report && !report.isAlert())) {
       onResults.accept(
-          Collections.nCopies(
-              requests.size(),
-              RefusalDetail.Template.LINK_CAPACITY.createRefusal(
-                  RefusalReason.OVERLOADED, grant.shard())));
+          submitted.repeatResult(LINK_CAPACITY.createRefusal(OVERLOADED, grant.shard())));
       return;
     }
     List<Result> results = new ArrayList<>(submitted.getCount());
@@ -220,11 +216,11 @@ final class OwnerRole {
 
   /** Ends the role. The next owner may or may not have the unacknowledged updates. */
   void resignRole() {
-    pendingResults.forEach(
-        pending ->
-            pending
-                .onResults()
-                .accept(Collections.nCopies(pending.results().size(), new Result.Unknown())));
+    for (PendingResults pending : pendingResults) {
+      pending
+          .onResults()
+          .accept(Collections.nCopies(pending.results().size(), new Result.Unknown()));
+    }
     pendingResults.clear();
   }
 

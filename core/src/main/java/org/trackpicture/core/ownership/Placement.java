@@ -58,11 +58,6 @@ final class Placement {
     return planner.selectStandbys(shard, relayPredictor.getAsInt(), excludedIds);
   }
 
-  /** Returns the post that should propose the first epoch of {@code shard}. */
-  int selectFirstOwner(int shard) {
-    return planner.selectFirstOwner(shard);
-  }
-
   /**
    * Returns the group to which this owner should now move the shard, with the owner first, or an
    * empty list.

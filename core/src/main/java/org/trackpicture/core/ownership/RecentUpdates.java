@@ -118,16 +118,8 @@ final class RecentUpdates {
             boolean omitsPosition =
                 located != null
                     && !AccuracyRounding.canRoundTo(located, state.observation(), precision);
-            results.putIfAbsent(
-                request,
-                new Result.Saved(
-                    state.version(),
-                    state.epoch(),
-                    state.ownerId(),
-                    entry.savedAtMillis,
-                    omitsPosition,
-                    0,
-                    ""));
+            Result.Saved saved = state.toSaved().withTime(entry.savedAtMillis);
+            results.putIfAbsent(request, omitsPosition ? saved.withoutPosition() : saved);
             // A later report that rounds to the same state has the same time, and was superseded.
             break;
           }

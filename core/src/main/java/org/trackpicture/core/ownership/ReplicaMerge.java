@@ -4,13 +4,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ExpiryTime;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.codec.TrackDecoder;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.facts.Restorations;
@@ -91,8 +89,7 @@ final class ReplicaMerge {
       LogBatch snapshot = ownLog.createSnapshot();
       tasks.addComputation(() -> log.applyBatch(snapshot));
     }
-    IntStream.range(0, membership.getRoster().posts().size())
-        .filter(membership::isReachable)
+    membership.getRoster().selectMembers(membership::isReachable).stream()
         .forEach(unansweredIds::add);
     unansweredIds.forEach(this::sendQuery);
   }
@@ -187,8 +184,7 @@ final class ReplicaMerge {
 
   /** A post that is cut off takes some time to notice it, so only answers prove its contact. */
   private boolean hasQuorumAnswered() {
-    Roster roster = membership.getRoster();
-    return roster.isQuorum(answeredIds::contains);
+    return membership.getRoster().isQuorum(answeredIds::contains);
   }
 
   private boolean lacksHolderLog() {

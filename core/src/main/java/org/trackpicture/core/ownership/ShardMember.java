@@ -2,7 +2,6 @@ package org.trackpicture.core.ownership;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -463,6 +462,6 @@ final class ShardMember {
                 RefusalReason.STANDBY_UNREACHABLE, shard, getEpoch())
             : RefusalDetail.Template.NO_OWNER.createRefusal(
                 RefusalReason.OWNER_UNREACHABLE, shard, getEpoch());
-    onResults.accept(Collections.nCopies(requests.getCount(), refusal));
+    onResults.accept(requests.repeatResult(refusal));
   }
 }

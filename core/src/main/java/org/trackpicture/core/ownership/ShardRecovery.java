@@ -154,7 +154,7 @@ final class ShardRecovery {
   }
 
   private boolean isPlannedOwner() {
-    return placement.selectFirstOwner(grant.shard()) == membership.getLocalPostId();
+    return membership.getPlanner().selectFirstOwner(grant.shard()) == membership.getLocalPostId();
   }
 
   void onLogQuery(int senderId, LogQuery query) {

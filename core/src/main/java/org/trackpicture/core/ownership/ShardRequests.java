@@ -1,7 +1,9 @@
 package org.trackpicture.core.ownership;
 
+import java.util.Collections;
 import java.util.List;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
 
 /**
  * Requests of one shard that reach its owner together.
@@ -10,6 +12,11 @@ import org.trackpicture.core.track.Request;
  * @param mayBeSequenced whether an earlier copy of them was sent and can have been sequenced
  */
 public record ShardRequests(int shard, List<Request> requests, int tag, boolean mayBeSequenced) {
+  /** Returns {@code result} once for each request. */
+  List<Result> repeatResult(Result result) {
+    return Collections.nCopies(requests.size(), result);
+  }
+
   int getCount() {
     return requests.size();
   }

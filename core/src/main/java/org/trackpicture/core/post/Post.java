@@ -30,6 +30,7 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.host.Workers;
 import org.trackpicture.core.ingress.ForwardReceiver;
 import org.trackpicture.core.ingress.Ingress;
@@ -55,7 +56,6 @@ import org.trackpicture.core.wire.ByteReader;
  * after each batch of inputs, and at least every 5 ms.
  */
 public final class Post {
-  private static final long REFRESH_INTERVAL_MILLIS = 50;
   private static final RecordType[] RECORD_TYPES = RecordType.values();
 
   private final PostHost host;
@@ -222,8 +222,7 @@ public final class Post {
                 aliasRouter),
             membership,
             messenger);
-    new ForwardReceiver(clock, settings, messenger, membership, ownership, ingress)
-        .registerHandlers();
+    new ForwardReceiver(clock, settings, messenger, membership, ownership, ingress);
     messenger.registerHandler(
         DrainRequest.class, (senderId, request) -> setDraining(request.draining()));
     if (host.storage().hadWriteFailure()) {
@@ -298,11 +297,9 @@ public final class Post {
       return;
     }
     long nowMillis = clock.getMonotonicMillis();
-    if (refreshInterval.isDue(nowMillis, REFRESH_INTERVAL_MILLIS)) {
+    if (refreshInterval.isDue(nowMillis, TimeBase.REFRESH_INTERVAL_MILLIS)) {
       statusReporter.refreshStatus();
-      localPost
-          .getPeerIds()
-          .forEach(peerId -> links.setPeerLinkKbps(peerId, membership.getLinkKbps(peerId)));
+      localPost.getPeerIds().forEach(id -> links.setPeerLinkKbps(id, membership.getLinkKbps(id)));
       administration.runDueTasks();
       revocationGossip.runDueTasks();
       recordLog.probeSlowDisk();
@@ -534,7 +531,6 @@ public final class Post {
   }
 
   private boolean haltIfReplaced() {
-    String name = localPost.getRoster().getPost(localPost.getPostId()).name();
     isSettingAsideData = administration.isSetAsideDue();
     halted =
         isSettingAsideData
@@ -544,16 +540,21 @@ public final class Post {
     if (halted) {
       links.runDueTasks();
       host.listener()
-          .onHalt(
-              isSettingAsideData
-                  ? "post " + name + " sets its data aside"
-                  : findRestartHistory().isPresent()
-                      ? "a peer knows a higher incarnation number of post " + name
-                      : localPost.isReplaced()
-                          ? "a later process runs as post " + name
-                          : "post " + name + " was retired from the roster");
+          .onHalt(describeHalt(localPost.getRoster().getPost(localPost.getPostId()).name()));
     }
     return halted;
+  }
+
+  private String describeHalt(String name) {
+    if (isSettingAsideData) {
+      return "post " + name + " sets its data aside";
+    }
+    if (findRestartHistory().isPresent()) {
+      return "a peer knows a higher incarnation number of post " + name;
+    }
+    return localPost.isReplaced()
+        ? "a later process runs as post " + name
+        : "post " + name + " was retired from the roster";
   }
 
   /** Returns a view, because a copy of all records could exceed the heap. */
@@ -585,15 +586,6 @@ public final class Post {
       ByteReader reader = new ByteReader(record);
       RecordType type = reader.readEnum(RECORD_TYPES);
       switch (type) {
-        case DISK_IDENTITY,
-            INCARNATIONS,
-            DECISION,
-            VOTE_STATE,
-            RESERVED_ERA,
-            VOTER_MARK,
-            FORMAT_3_DISK_IDENTITY,
-            FORMAT_3_VOTE_STATE ->
-            consensus.restoreRecord(type, reader);
         case LOG_SNAPSHOT,
             LOG_EPOCH,
             LOG_BATCH,
@@ -606,6 +598,7 @@ public final class Post {
         case CLEAN_STOPS -> ownership.getCleanStops().restoreRecord(reader);
 
         case PICTURE, DISK_PROBE, LEGACY_WITNESSED_OPERATIONS, LEGACY_IMPLAUSIBLE_REPORTS -> {}
+        default -> consensus.restoreRecord(type, reader);
       }
     }
     consensus.restoreVoterSnapshot();

@@ -8,7 +8,6 @@ import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.facts.Restorations;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.replica.Replica;
-import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -39,13 +38,9 @@ public final class RestorationTracker {
 
   public boolean needsRestoration(Request.Restoration restoration) {
     TrackState state = restoration.state();
-    ReplicaEntry entry = replica.findEntry(state.id());
+    long timeMillis = view.getExpiryTime().getMillis(state);
     return !isReplicaPastAnswer(state)
-        && Restorations.isMissing(
-            restoration,
-            entry == null ? null : entry.getState(),
-            settings,
-            view.getExpiryTime().getMillis(state));
+        && Restorations.isMissing(restoration, replica.findState(state.id()), settings, timeMillis);
   }
 
   /** The margin covers the error of an as-of time. */

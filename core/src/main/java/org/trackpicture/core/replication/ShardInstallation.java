@@ -12,36 +12,18 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 
 /** Brings a new standby's log and replica to the start of its epoch, a part per step. */
-final class ShardInstallation {
+record ShardInstallation(
+    LogReplication logs,
+    Replica replica,
+    TaskQueue tasks,
+    int shard,
+    LogPosition start,
+    long versionFloor,
+    List<TrackState> tracks) {
   /** Showing this many states takes about 5 ms. */
   private static final int MAX_STATES_PER_STEP = 4_000;
 
   private record Preparation(LogReader reader, Set<String> trackIds) {}
-
-  private final LogReplication logs;
-  private final Replica replica;
-  private final TaskQueue tasks;
-  private final int shard;
-  private final LogPosition start;
-  private final long versionFloor;
-  private final List<TrackState> tracks;
-
-  ShardInstallation(
-      LogReplication logs,
-      Replica replica,
-      TaskQueue tasks,
-      int shard,
-      LogPosition start,
-      long versionFloor,
-      List<TrackState> tracks) {
-    this.logs = logs;
-    this.replica = replica;
-    this.tasks = tasks;
-    this.shard = shard;
-    this.start = start;
-    this.versionFloor = versionFloor;
-    this.tracks = tracks;
-  }
 
   /** Adds no background task if the log's own entries lead to the start. */
   void addTasks(Precision precision) {

@@ -113,8 +113,7 @@ final class ShownPicture {
   }
 
   private boolean isDoubtful(TrackState retained, Replica replica) {
-    ReplicaEntry entry = replica.findEntry(retained.id());
-    TrackState ownerState = entry == null ? null : entry.getState();
+    TrackState ownerState = replica.findState(retained.id());
     if (ownerState == null) {
       return !retained.dropped()
           && view.getExpiryTime().equals(ExpiryTime.UNVERIFIED)
@@ -171,8 +170,7 @@ final class ShownPicture {
   }
 
   private boolean isObsolete(TrackState retained, Replica replica) {
-    ReplicaEntry entry = replica.findEntry(retained.id());
-    TrackState ownerState = entry == null ? null : entry.getState();
+    TrackState ownerState = replica.findState(retained.id());
     return mergeStates(retained, ownerState) == null && canReplace(ownerState, retained);
   }
 
@@ -284,8 +282,7 @@ final class ShownPicture {
     }
     nextResubmitMillis = clock.getMonotonicMillis() + RESUBMIT_INTERVAL_MILLIS;
     for (TrackState retained : getRetainedStates()) {
-      ReplicaEntry entry = replica.findEntry(retained.id());
-      TrackState ownerState = entry == null ? null : entry.getState();
+      TrackState ownerState = replica.findState(retained.id());
       if (restorationTracker.needsRestoration(new Request.Restoration(retained))) {
         // A relay omits tombstones, so this one is submitted only if its track appears again.
         if (retained.dropped()

@@ -1,9 +1,10 @@
 package org.trackpicture.core.track;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.List;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /** What a source can state about a track. Ordinals are part of the disk and wire formats. */
 @SuppressWarnings("ImmutableEnumChecker")
@@ -64,9 +65,6 @@ public enum Field {
   }
 
   public Object getChoice(int index) {
-    if (index >= choices.size()) {
-      throw new MalformedDataException("index " + index + " is not a value of " + this);
-    }
-    return choices.get(index);
+    return choices.get(checkLimit(name(), index, choices.size() - 1));
   }
 }

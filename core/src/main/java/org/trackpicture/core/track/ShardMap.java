@@ -1,5 +1,7 @@
 package org.trackpicture.core.track;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +30,7 @@ public final class ShardMap {
 
   /** Returns {@code shard}, which a peer has sent, or throws a {@link MalformedDataException}. */
   public static int checkShard(int shard, int shardCount) {
-    if (shard >= shardCount) {
-      throw new MalformedDataException("shard " + shard + " is not below shardCount " + shardCount);
-    }
-    return shard;
+    return checkLimit("shard", shard, shardCount - 1);
   }
 
   public int getShardCount() {

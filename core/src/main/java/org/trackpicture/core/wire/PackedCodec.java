@@ -1,5 +1,7 @@
 package org.trackpicture.core.wire;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.ArrayList;
 import java.util.List;
 
@@ -73,10 +75,7 @@ public final class PackedCodec {
   }
 
   String readText(ByteReader reader) {
-    int code = reader.readByte();
-    if (code - 2 >= texts.size()) {
-      throw new MalformedDataException("text code " + code + " exceeds " + (texts.size() + 1));
-    }
+    int code = checkLimit("text code", reader.readByte(), texts.size() + 1);
     return code == 0 ? "" : code == 1 ? addText(reader.readString().intern()) : texts.get(code - 2);
   }
 

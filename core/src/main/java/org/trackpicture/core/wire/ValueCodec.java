@@ -1,5 +1,7 @@
 package org.trackpicture.core.wire;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.lang.reflect.AnnotatedArrayType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -110,7 +112,7 @@ record ValueCodec(boolean isVarint, Encoder encoder, Decoder decoder) {
           codecs.get(index).encoder.writeValue(value, writer.writeByte(index), context);
         },
         (reader, context) -> {
-          int index = checkRange(reader.readByte(), 0, types.length - 1, OneOf.class);
+          int index = checkLimit("class index", reader.readByte(), types.length - 1);
           return codecs.get(index).decoder.readValue(reader, context);
         });
   }
@@ -123,7 +125,8 @@ record ValueCodec(boolean isVarint, Encoder encoder, Decoder decoder) {
       return ofVarint(
           isSigned,
           value -> (Integer) value,
-          number -> checkRange(number, minimum, Integer.MAX_VALUE, type));
+          number ->
+              (int) MalformedDataException.checkRange("int", number, minimum, Integer.MAX_VALUE));
     } else if (type == boolean.class || type == Boolean.class) {
       return ofVarint(false, value -> (Boolean) value ? 1 : 0, number -> number != 0);
     } else if (type == double.class || type == Double.class) {
@@ -137,7 +140,7 @@ record ValueCodec(boolean isVarint, Encoder encoder, Decoder decoder) {
       return ofVarint(
           false,
           value -> ((Enum<?>) value).ordinal(),
-          number -> constants[checkRange(number, 0, constants.length - 1, type)]);
+          number -> constants[checkLimit(type.getName(), number, constants.length - 1)]);
     } else if (type == String.class) {
       return ofStateless(
           (value, writer) -> writer.writeString((String) value), ByteReader::readString);
@@ -186,14 +189,6 @@ record ValueCodec(boolean isVarint, Encoder encoder, Decoder decoder) {
         (reader, context) -> decoder.readValue(reader.readSlice(), context));
   }
 
-  private static int checkRange(long number, int minimum, int maximum, Class<?> type) {
-    if (number < minimum || number > maximum) {
-      throw new MalformedDataException(
-          "value " + number + " is outside the range of " + type.getSimpleName());
-    }
-    return (int) number;
-  }
-
   private static byte[] encodeUuid(UUID id) {
     return ByteBuffer.allocate(2 * Long.BYTES)
         .putLong(id.getMostSignificantBits())
@@ -202,9 +197,7 @@ record ValueCodec(boolean isVarint, Encoder encoder, Decoder decoder) {
   }
 
   private static UUID decodeUuid(byte[] bytes) {
-    if (bytes.length != 2 * Long.BYTES) {
-      throw new MalformedDataException("a UUID has 16 bytes, not " + bytes.length);
-    }
+    MalformedDataException.checkRange("UUID length", bytes.length, 2 * Long.BYTES, 2 * Long.BYTES);
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     return new UUID(buffer.getLong(), buffer.getLong());
   }

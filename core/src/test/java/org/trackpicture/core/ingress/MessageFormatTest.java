@@ -146,7 +146,7 @@ class MessageFormatTest {
 
     assertThatThrownBy(() -> receiver.readForward(second))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessage("slot 0 is not below 0");
+        .hasMessage("slot 0 is outside 0..-1");
   }
 
   @Test

@@ -111,7 +111,7 @@ class RecordCodecTest {
     byte[] bytes = RecordCodec.encode(new Old(-1, ""));
     assertThatThrownBy(() -> RecordCodec.decode(bytes, Old.class))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessage("value -1 is outside the range of int");
+        .hasMessage("int -1 is outside 0..2147483647");
   }
 
   @Test

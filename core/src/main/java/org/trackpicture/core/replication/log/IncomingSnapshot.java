@@ -82,14 +82,15 @@ final class IncomingSnapshot {
     tasks.addTask(
         () -> restoreReader(heldStates),
         reader -> {
-          if (header.position().isAfter(log.getPosition())) {
-            reader.ifPresentOrElse(
-                verified -> {
-                  boundIndexes(heldEntries, heldStates);
-                  moveLog(log, verified);
-                },
-                onMismatch);
+          if (!header.position().isAfter(log.getPosition())) {
+            return;
           }
+          if (reader.isEmpty()) {
+            onMismatch.run();
+            return;
+          }
+          boundIndexes(heldEntries, heldStates);
+          moveLog(log, reader.get());
         });
   }
 
@@ -121,14 +122,12 @@ final class IncomingSnapshot {
 
   /** Gives an index bound to the verified states that came from a relay. */
   private void boundIndexes(List<ReplicaEntry> heldEntries, List<TrackState> heldStates) {
-    baseIndexes.stream()
-        .forEach(
-            index -> {
-              ReplicaEntry entry = heldEntries.get(index);
-              if (entry.getVersion() == heldStates.get(index).version()) {
-                entry.indexBound = Math.min(entry.indexBound, header.position().index());
-              }
-            });
+    for (int index : baseIndexes.stream().toArray()) {
+      ReplicaEntry entry = heldEntries.get(index);
+      if (entry.getVersion() == heldStates.get(index).version()) {
+        entry.indexBound = Math.min(entry.indexBound, header.position().index());
+      }
+    }
   }
 
   private void moveLog(ReplicatedLog log, LogReader reader) {

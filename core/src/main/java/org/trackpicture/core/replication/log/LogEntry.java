@@ -31,6 +31,10 @@ public record LogEntry(
     return end.epoch() != previous.epoch();
   }
 
+  long getUpdateCount() {
+    return end.index() - previous.index();
+  }
+
   int getByteCount() {
     return OVERHEAD_BYTES + frame.length;
   }
@@ -48,15 +52,9 @@ public record LogEntry(
   }
 
   public void writeTo(ByteWriter writer) {
-    previous
-        .writeTo(writer)
-        .writeUnsigned(end.epoch())
-        .writeUnsigned(end.index() - previous.index());
-    writer
-        .writeUnsigned(versionFloor)
-        .writeUnsigned(digest)
-        .writeBoolean(isForwarded)
-        .writeBytes(frame);
+    previous.writeTo(writer).writeUnsigned(end.epoch()).writeUnsigned(getUpdateCount());
+    writer.writeUnsigned(versionFloor).writeUnsigned(digest);
+    writer.writeBoolean(isForwarded).writeBytes(frame);
   }
 
   public static LogEntry readFrom(ByteReader reader) {

@@ -84,8 +84,7 @@ final class RecordFormat {
             | (entry.digest() != LogEntry.NO_DIGEST ? HAS_DIGEST : 0)
             | (entry.isForwarded() ? IS_FORWARDED : 0);
     startRecord(flags, shard, entry.previous(), writer);
-    writer.writeUnsigned(
-        entry.startsEpoch() ? entry.end().epoch() : entry.end().index() - entry.previous().index());
+    writer.writeUnsigned(entry.startsEpoch() ? entry.end().epoch() : entry.getUpdateCount());
     if ((flags & HAS_FLOOR) != 0) {
       writer.writeSigned(entry.versionFloor() - state.versionFloor);
     }

@@ -48,7 +48,7 @@ final class RecordOutput {
 
   void writeEntry(int shard, LogEntry entry) {
     format.writeEntry(shard, entry, writer);
-    sentStateCounter.add(entry.end().index() - entry.previous().index());
+    sentStateCounter.add(entry.getUpdateCount());
   }
 
   void writeCommit(int shard, LogPosition position) {

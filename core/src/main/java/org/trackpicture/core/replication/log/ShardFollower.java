@@ -140,12 +140,8 @@ final class ShardFollower {
           log.getStore().findGaps(new EntryStore.Range(start, duePosition))) {
         counters.incrementCounter("picture_fetches");
         lastGapEnd = gap.end();
-        getSourceIds().stream()
-            .filter(links::isHeard)
-            .forEach(
-                peerId ->
-                    sendToMember(
-                        peerId, new LogMessage.Fetch(log.getShard(), gap, log.getBaseIndex())));
+        LogMessage fetch = new LogMessage.Fetch(log.getShard(), gap, log.getBaseIndex());
+        getSourceIds().stream().filter(links::isHeard).forEach(id -> sendToMember(id, fetch));
       }
       fetchedPosition = duePosition;
     }

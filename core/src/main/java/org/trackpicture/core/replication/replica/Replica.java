@@ -14,7 +14,6 @@ import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.replication.channel.AsOfTimes;
-import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.track.TrackWeight;
@@ -95,24 +94,27 @@ public final class Replica {
   /** Returns {@code state} with the replica's instances of its id and attributes, if equal. */
   public TrackState deduplicateState(TrackState state) {
     ReplicaEntry entry = findEntry(state.id());
-    if (entry == null) {
+    if (entry == null || !state.attributes().equals(entry.getAttributes())) {
       return state;
     }
-    Attributes held = entry.getAttributes();
-    return !state.attributes().equals(held)
-        ? state
-        : new TrackState(
-            entry.id,
-            state.version(),
-            state.epoch(),
-            state.ownerId(),
-            state.observation(),
-            held,
-            state.dropped());
+    return new TrackState(
+        entry.id,
+        state.version(),
+        state.epoch(),
+        state.ownerId(),
+        state.observation(),
+        entry.getAttributes(),
+        state.dropped());
   }
 
   public @Nullable ReplicaEntry findEntry(String trackId) {
     return entriesById.get(trackId);
+  }
+
+  /** Returns the state of {@code trackId}, which can be a tombstone. */
+  public @Nullable TrackState findState(String trackId) {
+    ReplicaEntry entry = findEntry(trackId);
+    return entry == null ? null : entry.getState();
   }
 
   /** Returns the shard of {@code state}, whose entry is {@code entry} if the replica has one. */
@@ -151,12 +153,9 @@ public final class Replica {
           isStaleTombstone(state, previous) ? createTombstone(previous, state.version()) : state;
       entry.indexBound = indexBound;
       setState(entry, applied, previous);
-      if (state.version() == previous.version() + 1
-          && state.observation().time() > previous.observation().time()) {
-        entry.addIntervalSample(
-            settings
-                .precision()
-                .toMillis(state.observation().time() - previous.observation().time()));
+      long interval = state.observation().time() - previous.observation().time();
+      if (state.version() == previous.version() + 1 && interval > 0) {
+        entry.addIntervalSample(settings.precision().toMillis(interval));
       }
       observer.onChanged(entry, applied, previous);
     } else if (state.version() == entry.getVersion()) {
@@ -245,8 +244,7 @@ public final class Replica {
 
   /** Moves every shard's as-of times back by {@code stepMillis}. */
   public void rewindAsOf(long stepMillis) {
-    for (int shard = 0; shard < settings.getShardCount(); shard++) {
-      ShardReplica replica = getShard(shard);
+    for (ShardReplica replica : shards) {
       replica.asOfMillis = Math.max(AsOfTimes.NEVER_MILLIS, replica.asOfMillis - stepMillis);
       replica.watchedAsOfMillis =
           Math.max(AsOfTimes.NEVER_MILLIS, replica.watchedAsOfMillis - stepMillis);
@@ -329,14 +327,7 @@ public final class Replica {
   }
 
   public static TrackState createTombstone(TrackState state, long version) {
-    return new TrackState(
-        state.id(),
-        version,
-        state.epoch(),
-        state.ownerId(),
-        state.observation(),
-        state.attributes(),
-        true);
+    return state.withObservation(version, state.observation()).withDropped(true);
   }
 
   /** Ends the standby's installation of {@code shard}, whose states the caller has applied. */
