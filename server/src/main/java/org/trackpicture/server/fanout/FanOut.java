@@ -84,6 +84,13 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private volatile @Nullable Thread thread;
   private volatile @Nullable PictureRecorder recorder;
   private volatile boolean closed;
+
+  /** Whether the last cycle had no step, so that the next one can be early without more writes. */
+  private volatile boolean isIdle;
+
+  /** Only the protocol thread uses it. */
+  private boolean hasNewTracks;
+
   private List<TrackFilter> watchedFilters = List.of();
   private boolean subscriptionsChanged;
   private int nextBacklogIndex;
@@ -126,6 +133,16 @@ public final class FanOut implements PictureListener, AutoCloseable {
   @Override
   public void onTrack(TrackState track, int trackIndex) {
     ring.publishTrack(track, trackIndex);
+    hasNewTracks = true;
+  }
+
+  /** Follows a burst of {@link #onTrack}, such as a radio's frame, and shows it without a wait. */
+  public void endBurst() {
+    if (hasNewTracks && isIdle) {
+      isIdle = false;
+      submitTask(() -> {});
+    }
+    hasNewTracks = false;
   }
 
   @Override
@@ -254,7 +271,9 @@ public final class FanOut implements PictureListener, AutoCloseable {
             nowNanos + (long) (cycleNanos * Math.min(MAX_SLOWDOWN, post.getSlowdown()));
         // Tasks are taken before the ring is drained, so each sees what was published before it.
         List<Runnable> dueTasks = Stream.generate(tasks::poll).takeWhile(Objects::nonNull).toList();
+        long previousStepCount = stepCount;
         sendLiveSteps(context);
+        isIdle = stepCount == previousStepCount;
         updateContacts(context);
         dueTasks.forEach(Runnable::run);
         updateSubscriptions(post);

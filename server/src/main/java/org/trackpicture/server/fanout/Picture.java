@@ -241,7 +241,7 @@ final class Picture {
   private int allocateSlot(String id) {
     int slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
     if (slot == attributesBySlot.length) {
-      attributesBySlot = Arrays.copyOf(attributesBySlot, slot + slot / 2 + 1);
+      attributesBySlot = Arrays.copyOf(attributesBySlot, slot + slot / 8 + 16);
       rows = Arrays.copyOf(rows, attributesBySlot.length * ROW_LENGTH);
       ids = Arrays.copyOf(ids, attributesBySlot.length);
       amendmentNanosBySlot = Arrays.copyOf(amendmentNanosBySlot, attributesBySlot.length);

@@ -35,7 +35,7 @@ final class TrackExtents {
   void clearSlot(int slot) {
     int endIndex = (slot + 1) * SLOT_LENGTH;
     if (endIndex > rows.length) {
-      rows = Arrays.copyOf(rows, endIndex + endIndex / 2);
+      rows = Arrays.copyOf(rows, endIndex + endIndex / 8);
     }
     Arrays.fill(rows, slot * SLOT_LENGTH, endIndex, 0);
   }

@@ -18,15 +18,15 @@ final class HeapSizer {
   /**
    * A marking costs time in proportion to the live data, and so does the garbage that it awaits.
    */
-  private static final long MIN_GARBAGE_BYTES = 24L << 20;
+  private static final long MIN_GARBAGE_BYTES = 20L << 20;
 
-  private static final int LIVE_BYTES_PER_GARBAGE_BYTE = 4;
+  private static final int LIVE_BYTES_PER_GARBAGE_BYTE = 5;
 
   /** {@code NewSize}, the survivors and G1's reserve. */
-  private static final long MIN_YOUNG_BYTES = 64L << 20;
+  private static final long MIN_YOUNG_BYTES = 52L << 20;
 
   /** A young collection takes about the same time at any size, so a busy post needs a large one. */
-  private static final long YOUNG_BYTES_PER_TRACK = 1_024;
+  private static final long YOUNG_BYTES_PER_TRACK = 900;
 
   private final HotSpotDiagnosticMXBean options =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);

@@ -135,6 +135,7 @@ public final class PostServer implements AutoCloseable {
       fanOut = registerComponent(new FanOut(settings));
       fanOut.setRecorder(archive.getRecorder());
       protocol = registerComponent(createProtocolThread(directory, settings, history, clock));
+      protocol.setIterationListener(fanOut::endBurst);
       fanOut.startThread(protocol, protocol.getStarvationMonitor()::yieldToEventLoops);
       PostHandle post = new LocalContactRecorder(protocol, fanOut.getLocalContacts());
       Outbox outbox =

@@ -89,6 +89,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   private final AdmissionWindow window = new AdmissionWindow();
   private final ProcessorPressure pressure = new ProcessorPressure();
   private volatile BooleanSupplier isUnready = () -> false;
+  private volatile Runnable iterationListener = () -> {};
   private volatile PostStatus status;
   private volatile long clusterTimeOffsetMillis;
   private volatile boolean holdsRole;
@@ -152,6 +153,10 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   @Override
   public double getSlowdown() {
     return pressure.getSlowdown();
+  }
+
+  void setIterationListener(Runnable listener) {
+    iterationListener = listener;
   }
 
   void setUnreadyCondition(BooleanSupplier condition) {
@@ -282,7 +287,6 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
       runIteration(post::onDatagram);
       checkStarvation();
       starvation.yieldToEventLoops();
-      devices.storage().endPauseIfDue();
       // An unready post has no load, and its warm-up needs the processor.
       double slowdown = isUnready.getAsBoolean() ? ProcessorPressure.MAX_SLOWDOWN : getSlowdown();
       sleptNanos += sleepUntil(startNanos + (long) (POLL_INTERVAL_NANOS * slowdown));
@@ -339,6 +343,8 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     }
     post.recordInputDelay(devices.transport().getBacklogMillis());
     post.runDueTasks();
+    devices.storage().endPauseIfDue();
+    iterationListener.run();
     watchdog.recordProgress();
     starvation.recordIteration();
     if (devices.clock().getMonotonicMillis() >= nextStatusMillis) {

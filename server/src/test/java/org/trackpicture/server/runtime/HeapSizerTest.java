@@ -13,32 +13,32 @@ class HeapSizerTest {
 
   @Test
   void youngGenerationGrowsWithThePicture() {
-    assertThat(HeapSizer.computeFreePercent(0, 64 << 20, 64 << 20)).isEqualTo(50);
-    assertThat(HeapSizer.computeFreePercent(60_000, 192 << 20, 192 << 20)).isEqualTo(25);
-    assertThat(HeapSizer.computeFreePercent(600_000, 614_400_000, 614_400_000)).isEqualTo(50);
+    assertThat(HeapSizer.computeFreePercent(0, 52 << 20, 52 << 20)).isEqualTo(50);
+    assertThat(HeapSizer.computeFreePercent(60_000, 156 << 20, 156 << 20)).isEqualTo(25);
+    assertThat(HeapSizer.computeFreePercent(600_000, 540_000_000, 540_000_000)).isEqualTo(50);
   }
 
   @Test
   void heapGrowsOnlyWhileTheYoungGenerationLacksSpace() {
-    assertThat(HeapSizer.computeFreePercent(60_000, 192 << 20, 224 << 20)).isEqualTo(18);
-    assertThat(HeapSizer.computeFreePercent(60_000, 192 << 20, 248 << 20)).isZero();
+    assertThat(HeapSizer.computeFreePercent(60_000, 156 << 20, 182 << 20)).isEqualTo(18);
+    assertThat(HeapSizer.computeFreePercent(60_000, 156 << 20, 202 << 20)).isZero();
   }
 
   @Test
   void markingAwaitsGarbageAboveWhatTheLastOneLeft() {
-    assertThat(findMarkings(60, 83, 84, 85, 70, 93, 94)).containsExactly(84, 94);
+    assertThat(findMarkings(60, 79, 80, 81, 70, 89, 90)).containsExactly(80, 90);
   }
 
   @Test
   void postUnderPressureAwaitsMoreGarbage() {
     HeapSizer sizer = new HeapSizer();
 
-    assertThat(LongStream.of(60, 84, 131, 132).filter(size -> sizer.isMarkingDue(size << 20, 3)))
-        .containsExactly(132L);
+    assertThat(LongStream.of(60, 80, 119, 120).filter(size -> sizer.isMarkingDue(size << 20, 3)))
+        .containsExactly(120L);
   }
 
   @Test
   void largeHeapAwaitsMoreGarbage() {
-    assertThat(findMarkings(800, 900, 999, 1_000)).containsExactly(1_000);
+    assertThat(findMarkings(800, 900, 959, 960)).containsExactly(960);
   }
 }
