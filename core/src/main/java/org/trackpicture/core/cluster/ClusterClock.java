@@ -1,10 +1,14 @@
 package org.trackpicture.core.cluster;
 
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.ClockReading;
 import org.trackpicture.core.link.ClockStatus;
 import org.trackpicture.core.link.Links;
@@ -19,6 +23,12 @@ final class ClusterClock {
 
   /** Clocks that differ by less agree, and a smaller change of cluster time is no step. */
   private static final long TOLERANCE_MILLIS = 1_000;
+
+  /** The time in which each reading is renewed or expires, including one that is on its way. */
+  private static final long STEP_DELAY_MILLIS =
+      Links.MAX_CLOCK_READING_AGE_MILLIS + TimeBase.ROUND_TRIP_BOUND_MILLIS;
+
+  private static final int OWN_CLOCK_ID = -1;
 
   private final Clock clock;
   private final Links links;
@@ -45,6 +55,9 @@ final class ClusterClock {
 
   /** The monotonic time since which the clocks have called for a step, or the maximum. */
   private long stepPendingSinceMillis = Long.MAX_VALUE;
+
+  /** The posts whose clocks have called for the pending step. */
+  private final Set<Integer> steppedPostIds = new HashSet<>();
 
   ClusterClock(Clock clock, Links links, LocalPost localPost, ClusterSettings settings) {
     this.clock = clock;
@@ -84,25 +97,25 @@ final class ClusterClock {
   }
 
   void refreshOffset(boolean isRadio, boolean hasQuorumContact) {
-    List<Long> wallOffsets = new ArrayList<>();
+    Map<Integer, Long> wallOffsetsByPostId = new HashMap<>();
     List<ClockReading> verifiedReadings = new ArrayList<>();
-    wallOffsets.add(clock.getWallMillis() - clock.getMonotonicMillis());
+    wallOffsetsByPostId.put(OWN_CLOCK_ID, clock.getWallMillis() - clock.getMonotonicMillis());
     for (int peerId : localPost.getPeerIds()) {
       ClockReading reading = links.getPeerClockReading(peerId);
       if (reading != null) {
-        links.getPeerWallOffsetMillis(peerId).ifPresent(wallOffsets::add);
+        links.getPeerWallOffsetMillis(peerId).ifPresent(offset -> wallOffsetsByPostId.put(peerId, offset));
         if (reading.status().isVerified()) {
           verifiedReadings.add(reading);
         }
       }
     }
-    Collections.sort(wallOffsets);
+    List<Long> wallOffsets = wallOffsetsByPostId.values().stream().sorted().toList();
     OptionalLong selected = selectPeerOffset(verifiedReadings, wallOffsets.size(), isRadio);
     if (selected.isEmpty()) {
       selected = selectWallOffset(wallOffsets, verifiedReadings, hasQuorumContact);
     }
     if (isVerified) {
-      followOffset(selected.orElse(offsetMillis), wallOffsets);
+      followOffset(selected.orElse(offsetMillis), wallOffsetsByPostId);
     } else if ((selected.isPresent() && localPost.isActive()) || !verifiedReadings.isEmpty()) {
       adoptFirstOffset(
           selected.orElseGet(() -> verifiedReadings.get(0).clusterOffsetMillis()),
@@ -192,17 +205,27 @@ final class ClusterClock {
 
   /**
    * A disputed step waits until all readings are renewed, because one can be of a clock that is now
-   * right.
+   * right. For the same reason, the wait starts again with each further clock that calls for it.
    */
-  private void followOffset(long newOffsetMillis, List<Long> wallOffsets) {
+  private void followOffset(long newOffsetMillis, Map<Integer, Long> wallOffsetsByPostId) {
     long nowMillis = clock.getMonotonicMillis();
     pendingOffsetMillis = newOffsetMillis;
     stepPendingSinceMillis = Math.min(stepPendingSinceMillis, nowMillis);
-    if (!isWithinTolerance(newOffsetMillis, offsetMillis)
-        && !wallOffsets.stream().allMatch(offset -> isWithinTolerance(offset, newOffsetMillis))
-        && nowMillis - stepPendingSinceMillis < Links.MAX_CLOCK_READING_AGE_MILLIS) {
-      return;
+    if (!isWithinTolerance(newOffsetMillis, offsetMillis)) {
+      List<Integer> postIds =
+          wallOffsetsByPostId.entrySet().stream()
+              .filter(entry -> isWithinTolerance(entry.getValue(), newOffsetMillis))
+              .map(Map.Entry::getKey)
+              .toList();
+      if (steppedPostIds.addAll(postIds)) {
+        stepPendingSinceMillis = nowMillis;
+      }
+      if (postIds.size() < wallOffsetsByPostId.size()
+          && nowMillis - stepPendingSinceMillis < STEP_DELAY_MILLIS) {
+        return;
+      }
     }
+    steppedPostIds.clear();
     stepPendingSinceMillis = Long.MAX_VALUE;
     offsetMillis = newOffsetMillis;
     baseOffsetMillis = Math.min(baseOffsetMillis, offsetMillis);

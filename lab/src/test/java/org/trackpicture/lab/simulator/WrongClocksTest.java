@@ -54,6 +54,26 @@ class WrongClocksTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "500", "1000", "1500"})
+  void lastReadingsOfSuccessiveWrongClocksFormNoMajority(long startMillis) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(4, 1);
+    Machine observer = script.cluster.getMachine(3);
+    script.runForMillis(startMillis);
+    for (int postId = 0; postId < 2; postId++) {
+      script.cluster.getMachine(postId).wallOffsetMillis = -HOUR_MILLIS;
+      script.runForMillis(2_900);
+      script.cluster.getMachine(postId).crashProcess();
+    }
+
+    observer.wallOffsetMillis = -HOUR_MILLIS;
+
+    for (int step = 0; step < 100; step++) {
+      script.runForMillis(100);
+      assertThat(getClusterTimeErrorMillis(script, observer)).isBetween(-250L, 250L);
+    }
+  }
+
   @Test
   void oneWayOutageDoesNotMoveClusterTimeBack() {
     for (long seed = 1; seed <= 10; seed++) {
