@@ -103,7 +103,9 @@ final class ClusterClock {
     for (int peerId : localPost.getPeerIds()) {
       ClockReading reading = links.getPeerClockReading(peerId);
       if (reading != null) {
-        links.getPeerWallOffsetMillis(peerId).ifPresent(offset -> wallOffsetsByPostId.put(peerId, offset));
+        links
+            .getPeerWallOffsetMillis(peerId)
+            .ifPresent(offset -> wallOffsetsByPostId.put(peerId, offset));
         if (reading.status().isVerified()) {
           verifiedReadings.add(reading);
         }

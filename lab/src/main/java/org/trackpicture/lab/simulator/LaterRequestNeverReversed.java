@@ -100,11 +100,13 @@ final class LaterRequestNeverReversed implements Invariant {
     boolean canBeLost =
         Generations.getGeneration(answer.version()) != Generations.getGeneration(state.version())
             && history.hasForgottenKeys(state.id(), answer.version());
-    // A name or an amendment does not delay the expiry of its track.
+    // Only a position delays the expiry of its track, and a coarse report is saved without its own.
     TrackState answered = track.statesByVersion.get(answer.version());
     long time = precision.toTime(getTimeMillis(request));
     if (answered != null
-        && (request instanceof Request.Naming || request instanceof Request.Amendment)) {
+        && (request instanceof Request.Naming
+            || request instanceof Request.Amendment
+            || isReport(request))) {
       time = Math.min(time, answered.observation().time());
     }
     if (!canBeLost && !history.canBeExpired(time) && isReversed(track, request, state)) {
