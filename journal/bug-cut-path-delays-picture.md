@@ -53,8 +53,8 @@ substitute while a partner is reached only indirectly. The other simulator tests
 **A relay that hears nobody.** `OneWayRelayTest` passed until the choice of backups changed. With either of two orders among equal backups, one of its three seeds now exceeds the 2 s
 (2.35 s with the present one). The cause was not traced, and no further order was tried for a pass. It is an expected failure with its bound unchanged.
 
-**A one-way cut outside a pair.** That case of `LogReplicationLoadTest` passed before [owners sent the entries](owner-sends-entries.md) and repairs changed. One satellite post is now
-2.5 s behind. `experiments/replaced-standby-source.patch` made it pass on a slightly earlier build, but the other simulations have not run with it. The case is an expected failure with its bound unchanged.
+**A one-way cut outside a pair.** That case of `LogReplicationLoadTest` passed before [owners sent the entries](owner-sends-entries.md) and repairs changed. One satellite post was then
+2.5 s behind: a replaced first standby whose successor did not hear it. Such a post now has a substitute until its successor's first claim, and the case passes with its bound unchanged.
 
 **An owner without both standbys.** On seven real posts that shared three cores, a geostationary owner that was cut from both standbys, but from no other post, delayed updates by up to 6.8 s
 and stalled its shards for up to 6.2 s. That is one run with three cuts, and no test has it yet.

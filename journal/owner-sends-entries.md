@@ -53,6 +53,6 @@ Five near posts hold about 2.6 roles of each shard, so each must be in half of t
 - **Forwarders for all of a busy owner's excess.** The owner's further copy filled its uplink, and the loss of a forwarder gave a p99 of 3 s.
 - **Letting any shard displace a lighter one from a near post.** Roles went back and forth for 44 s as the rates were refined. Only the shards
   of distant owners and of radios do so now.
-- **A replaced first standby that waits for its successor.** If the successor does not hear it, it falls 2.5 s behind, which is an expected failure in
+- **A replaced first standby that waits for its successor.** If the successor does not hear it, it falls 2.5 s behind, which failed
   `LogReplicationLoadTest`. A wait of only 1.5 round trips gave 2.1 s. At `05893d6d`, the test passed when `LogSources.selectSources` gave a former publisher a
-  substitute at once, until its successor's first claim. That came too late for this release, and ran with only four test classes.
+  substitute at once, until its successor's first claim. That rule is now in the product.

@@ -128,6 +128,12 @@ The stalls were not traced. The ten final pictures are very probably the checker
 post, and so no track that leaves the exported area during the outage. All ten examples were last seen within 0.06 degrees of the area's edge. In the one cluster that
 was compared, the gateway ended with 66,558 tracks, and the other fast posts with 66,558 to 66,563.
 
+## The question for the next run on 96 machines
+
+The logs of those runs showed [three causes](division-overload.md): a track history that restarted all the time, uneven uplinks, and snapshots that never ended.
+The simulator has no processor time and cannot hold 96 posts at this load. With those fixed, does `division` reach a steady state at 300,000 reports/s, and what
+does a post's processor time consist of in that state? All earlier profiles are of the first load.
+
 ## `brigade` after the changes, at `a75084ef`
 
 Seed 73101, 120 s, three runs that alternated with the release on one machine. Its host withheld 8.7, 1.2 and 6.7% of the processor time. The cells are the worst post's,

@@ -59,6 +59,11 @@ public interface ClusterView {
   /** Returns whether the link of {@code postId} is slow enough to need a relay. */
   boolean isRadio(int postId);
 
+  /** Returns whether {@code postId} has announced that its inputs wait for the processor. */
+  default boolean isOverloaded(int postId) {
+    return false;
+  }
+
   /** Returns whether {@code postId} has announced that its link cannot carry the logs. */
   default boolean takesStreams(int postId) {
     return false;

@@ -155,6 +155,12 @@ public final class Membership implements ClusterView {
   }
 
   @Override
+  public boolean isOverloaded(int postId) {
+    Announcement announcement = getAnnouncement(postId);
+    return announcement != null && announcement.measurements().overloaded();
+  }
+
+  @Override
   public boolean takesStreams(int postId) {
     Announcement announcement = getAnnouncement(postId);
     return announcement != null && announcement.measurements().takesStreams();

@@ -49,6 +49,7 @@ public final class FakePost implements ClusterView, PictureListener {
   public long incarnationNumber;
   public boolean isRunning;
   public boolean isDraining;
+  public boolean isOverloaded;
   public double downlinkFreeMillis;
   public long receivedByteCount;
   public int compactedStepCount;
@@ -179,6 +180,11 @@ public final class FakePost implements ClusterView, PictureListener {
   @Override
   public int getLinkKbps(int postId) {
     return cluster.getPost(postId).linkKbps;
+  }
+
+  @Override
+  public boolean isOverloaded(int postId) {
+    return cluster.getPost(postId).isOverloaded;
   }
 
   @Override

@@ -20,7 +20,6 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.ShardMap;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Fast posts under load, through cut paths, lost posts and one busy shard. Times are simulated. */
 class LogReplicationLoadTest {
@@ -62,14 +61,8 @@ class LogReplicationLoadTest {
     assertThat(sumCounts(loaded, "picture_snapshot_states_received")).isZero();
   }
 
-  @Test
-  @ExpectedFailure(bug = "cut-path-delays-picture", message = "lag in ms")
-  void oneWayCutOutsideAPairKeepsEveryPostWithinTwoSeconds() {
-    cutPathKeepsEveryPostWithinTwoSeconds(true, false);
-  }
-
   @ParameterizedTest
-  @CsvSource({"false,false", "false,true", "true,true"})
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
   void cutPathKeepsEveryPostWithinTwoSeconds(boolean isOneWay, boolean isWithinPair) {
     LoadedCluster loaded = startCluster(LinkClass.SATELLITE);
     List<Integer> endIds =

@@ -15,8 +15,11 @@ import org.trackpicture.server.fanout.Step;
 final class RecordingQueue implements PictureRecorder {
   static final long SEGMENT_MILLIS = 600_000;
 
-  /** Ten seconds of a brigade's load. */
-  static final int MAX_QUEUED_STEP_COUNT = 200_000;
+  /** The capacity for a small picture: ten seconds of a brigade's load. */
+  static final int MIN_CAPACITY_STEP_COUNT = 200_000;
+
+  /** The steps that arrive while the writer encodes a segment's first picture must fit. */
+  private static final int CAPACITY_STEPS_PER_TRACK = 3;
 
   /** A longer interval between cycles is a pause of the process or a step of cluster time. */
   private static final long MAX_CYCLE_MILLIS = 10_000;
@@ -37,6 +40,7 @@ final class RecordingQueue implements PictureRecorder {
   private boolean isRecording;
   private boolean mayStart;
   private int queuedStepCount;
+  private int trackCount;
   private long remainingStepCount;
   private long segmentSinceMillis;
   private long batchSinceMillis;
@@ -44,12 +48,14 @@ final class RecordingQueue implements PictureRecorder {
 
   @Override
   public synchronized void onSteps(List<Step> newSteps, long nowMillis) {
-    if (queuedStepCount + newSteps.size() > MAX_QUEUED_STEP_COUNT) {
+    if (queuedStepCount + newSteps.size()
+        > Math.max(MIN_CAPACITY_STEP_COUNT, CAPACITY_STEPS_PER_TRACK * trackCount)) {
       stopRecording();
     }
     if (advanceTime(nowMillis)) {
       for (Step step : newSteps) {
         TrackState previous = step.previous();
+        trackCount += previous == null ? 1 : 0;
         // No stream shows the tombstone of a track that is not live.
         if (!step.track().dropped() || (previous != null && !previous.dropped())) {
           steps.addState(step.track(), lastMillis);
@@ -78,7 +84,8 @@ final class RecordingQueue implements PictureRecorder {
     }
     if (mayStart && !isRecovering) {
       picture = liveTracks.get();
-      remainingStepCount = STEPS_PER_TRACK * Math.max(MIN_TRACK_COUNT, picture.size());
+      trackCount = picture.size();
+      remainingStepCount = STEPS_PER_TRACK * Math.max(MIN_TRACK_COUNT, trackCount);
       segmentSinceMillis = lastMillis;
       batchSinceMillis = lastMillis;
       isRecording = true;

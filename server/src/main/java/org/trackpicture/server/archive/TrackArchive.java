@@ -36,6 +36,9 @@ public final class TrackArchive implements AutoCloseable {
   /** Each attempt copies and encodes the whole picture. */
   private static final int WRITES_PER_RETRY = 10;
 
+  /** A writer that cannot keep up starts segments at most at this rate, in tracks per second. */
+  private static final int MAX_PICTURE_TRACKS_PER_WRITE = 40_000;
+
   private final ArchiveSettings settings;
   private final Precision precision;
   private final SegmentStore store;
@@ -153,6 +156,7 @@ public final class TrackArchive implements AutoCloseable {
     if (picture != null) {
       long sinceMillis = batch.period().sinceMillis();
       store.endSegment();
+      retryCountdown = picture.size() / MAX_PICTURE_TRACKS_PER_WRITE;
       encoder = new ChunkEncoder(precision, picture.size());
       ShownStates states = new ShownStates();
       picture.forEach(track -> states.addState(track, sinceMillis));

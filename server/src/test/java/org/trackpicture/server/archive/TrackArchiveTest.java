@@ -147,7 +147,7 @@ class TrackArchiveTest {
   @Test
   void stalledWriterCostsAGapAndNoMemory() {
     startArchive(LARGE_LIMITS);
-    for (int count = 0; count <= RecordingQueue.MAX_QUEUED_STEP_COUNT; count++) {
+    for (int count = 0; count <= RecordingQueue.MIN_CAPACITY_STEP_COUNT; count++) {
       showVersion("b", 1, false);
     }
     assertThat(archive.isRecording()).isFalse();
@@ -157,6 +157,18 @@ class TrackArchiveTest {
 
     assertThat(describeVersions("a")).containsExactly("2 compacted gap", "3");
     assertThat(findGaps()).containsExactly(new Period(START_MILLIS + 1, START_MILLIS + 1_999));
+  }
+
+  @Test
+  void largePictureIsRecordedWithoutAGapAtMoreStepsPerWriteThanASmallOneQueues() {
+    startArchive(LARGE_LIMITS);
+    for (int index = 0; index < 1.2 * RecordingQueue.MIN_CAPACITY_STEP_COUNT; index++) {
+      showVersion("t" + index % (RecordingQueue.MIN_CAPACITY_STEP_COUNT / 2), 1, false);
+    }
+    recordSecond("a");
+
+    assertThat(findGaps()).isEmpty();
+    assertThat(describeVersions("t0")).containsExactly("1", "2", "3");
   }
 
   @Test

@@ -68,6 +68,10 @@ final class FollowerProgress {
     if (baseIndex != LogMessage.NO_BASE) {
       baseIndex = Math.max(baseIndex, fetch.baseIndex());
     }
+    // A stalled follower requests all of its gaps again, in ascending order.
+    if (!fetches.isEmpty() && !fetch.range().end().isAfter(fetches.getLast().end())) {
+      fetches.clear();
+    }
     fetches.add(fetch.range());
     if (fetches.size() > MAX_FETCH_COUNT) {
       fetches.clear();

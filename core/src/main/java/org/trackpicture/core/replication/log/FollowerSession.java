@@ -24,6 +24,9 @@ final class FollowerSession {
   /** A notice behind a longer queue would arrive after the first standby's commit. */
   private static final int MAX_QUEUED_BYTES = 64 << 10;
 
+  /** Followers would fetch the entries of a longer queue, which adds duplicates to an overload. */
+  private static final long MAX_QUEUE_MILLIS = TimeBase.LAG_BOUND_MILLIS / 2;
+
   /** A follower fetches the forwarded entries that have waited this long, so they are dropped. */
   private static final long MAX_FORWARD_WAIT_MILLIS = 2 * TimeBase.LAG_BOUND_MILLIS;
 
@@ -51,6 +54,7 @@ final class FollowerSession {
   private OutgoingSnapshot.@Nullable Source snapshotSource;
 
   private long nextSendMillis;
+  private boolean isSnapshotFirst;
 
   FollowerSession(
       Clock clock,
@@ -109,7 +113,7 @@ final class FollowerSession {
   /** Returns whether the peer is heard, and a forwarded entry has long waited for the link. */
   boolean hasBacklog(long nowMillis) {
     return !forwards.isEmpty()
-        && nowMillis - forwards.getFirst().sinceMillis() > TimeBase.LAG_BOUND_MILLIS
+        && nowMillis - forwards.getFirst().sinceMillis() > MAX_QUEUE_MILLIS
         && !links.isSilent(peerId);
   }
 
@@ -140,6 +144,12 @@ final class FollowerSession {
   }
 
   void sendDueMessages(long nowMillis, int sessionCount) {
+    // On a full link, the entries would otherwise take all capacity, and a snapshot would never
+    // end.
+    isSnapshotFirst = !isSnapshotFirst;
+    if (isSnapshotFirst && !forwards.isEmpty()) {
+      continueSnapshot(nowMillis);
+    }
     if (nowMillis >= nextSendMillis) {
       sendRecords(nowMillis, sessionCount);
     }

@@ -17,11 +17,11 @@ import org.trackpicture.core.placement.RoleCosts;
  * different posts, so the owner sends one more copy however many share the work.
  */
 final class ForwarderSelector {
-  /** Roles may take this share of an uplink. Headers and requests need about 20% more. */
-  private static final double UPLINK_SHARE = 0.6;
+  /** Roles may take this share of an uplink. With headers and requests, repairs then still fit. */
+  private static final double UPLINK_SHARE = 0.55;
 
-  /** When all uplinks are full, forwarding helps only an owner that is well above the others. */
-  private static final double MAX_RATIO_TO_MEAN_SHARE = 1.2;
+  /** When all uplinks are full, the fullest decides the lag of every picture. */
+  private static final double MAX_RATIO_TO_MEAN_SHARE = 1.03;
 
   /** A slower log has too few batches for its {@link RoleCosts} to matter. */
   private static final double MIN_ACTIVE_KBPS = 0.5;
@@ -37,9 +37,14 @@ final class ForwarderSelector {
   /** By shard, the post that the loads assume to send its entries. */
   private final int[] senderIds;
 
-  // By post: what it would send without forwarders, and what it may send.
-  private double[] demandKbps = {};
-  private double[] budgetKbps = {};
+  // By post: the share of its entries beyond its budget, the share of the excess of owners that it
+  // accepts as their first standby, and the rate that it can forward after that.
+  private double[] excessShares = {};
+  private double[] acceptedShares = {};
+  private double[] spareKbps = {};
+
+  /** The share of the excess beyond the first standbys for which other posts have room. */
+  private double forwardedShare;
 
   private long medianRoundTripMillis;
 
@@ -66,8 +71,8 @@ final class ForwarderSelector {
             .toArray();
     medianRoundTripMillis =
         roundTripsMillis.length == 0 ? 0 : roundTripsMillis[roundTripsMillis.length / 2];
-    demandKbps = new double[postCount];
-    budgetKbps = new double[postCount];
+    double[] demandKbps = new double[postCount];
+    double[] copyKbps = new double[settings.getShardCount()];
     double[] roleKbps = new double[postCount];
     double logKbps = 0;
     for (int shard = 0; shard < settings.getShardCount(); shard++) {
@@ -76,8 +81,9 @@ final class ForwarderSelector {
       if (grant != null && Collections.max(grant.getMemberIds()) < postCount) {
         int ownerId = grant.owner().postId();
         senderIds[shard] = rates.followsLogs(ownerId) ? ownerId : grant.standby().postId();
-        demandKbps[senderIds[shard]] +=
+        copyKbps[shard] =
             rates.getKbps(shard) * Math.max(0, followerIds.length - grant.getMembers().size());
+        demandKbps[senderIds[shard]] += copyKbps[shard];
         // The standbys get their own copies, and so does a forwarder.
         roleKbps[ownerId] += rates.getKbps(shard) * grant.getMembers().size();
         if (rates.getKbps(shard) >= MIN_ACTIVE_KBPS) {
@@ -98,10 +104,43 @@ final class ForwarderSelector {
     double meanShare =
         (Arrays.stream(demandKbps).sum() + Arrays.stream(roleKbps).sum())
             / Math.max(1, IntStream.of(followerIds).mapToDouble(view::getLinkKbps).sum());
+    double share = Math.max(UPLINK_SHARE, MAX_RATIO_TO_MEAN_SHARE * meanShare);
+    double[] budgetKbps = new double[postCount];
     for (int postId : followerIds) {
-      double share = Math.max(UPLINK_SHARE, MAX_RATIO_TO_MEAN_SHARE * meanShare);
-      budgetKbps[postId] = Math.max(0, share * view.getLinkKbps(postId) - roleKbps[postId]);
+      // A post that lacks processor time also sends late, which would delay every picture.
+      budgetKbps[postId] =
+          view.isOverloaded(postId)
+              ? 0
+              : Math.max(0, share * view.getLinkKbps(postId) - roleKbps[postId]);
     }
+    divideExcess(demandKbps, budgetKbps, copyKbps);
+  }
+
+  /** Several owners can have the same first standby, whose spare rate they then share. */
+  private void divideExcess(double[] demandKbps, double[] budgetKbps, double[] copyKbps) {
+    excessShares = new double[demandKbps.length];
+    Arrays.setAll(excessShares, id -> 1 - getCoveredShare(budgetKbps[id], demandKbps[id]));
+    double[] offeredKbps = new double[demandKbps.length];
+    for (int shard = 0; shard < copyKbps.length; shard++) {
+      Grant grant = view.getGrant(shard);
+      if (grant != null && copyKbps[shard] > 0) {
+        offeredKbps[grant.standby().postId()] += copyKbps[shard] * excessShares[senderIds[shard]];
+      }
+    }
+    acceptedShares = new double[demandKbps.length];
+    spareKbps = new double[demandKbps.length];
+    double remainingKbps = 0;
+    for (int postId = 0; postId < demandKbps.length; postId++) {
+      double freeKbps = Math.max(0, budgetKbps[postId] - demandKbps[postId]);
+      acceptedShares[postId] = getCoveredShare(freeKbps, offeredKbps[postId]);
+      spareKbps[postId] = Math.max(0, freeKbps - offeredKbps[postId]);
+      remainingKbps += Math.max(0, offeredKbps[postId] - freeKbps);
+    }
+    forwardedShare = getCoveredShare(Arrays.stream(spareKbps).sum(), remainingKbps);
+  }
+
+  private static double getCoveredShare(double availableKbps, double neededKbps) {
+    return neededKbps <= availableKbps ? 1 : availableKbps / neededKbps;
   }
 
   long getMedianRoundTripMillis() {
@@ -119,8 +158,8 @@ final class ForwarderSelector {
       updateLoads();
       senderIds[grant.shard()] = ownerId;
     }
-    if (Collections.max(grant.getMemberIds()) >= demandKbps.length
-        || demandKbps[ownerId] <= budgetKbps[ownerId]) {
+    if (Collections.max(grant.getMemberIds()) >= excessShares.length
+        || excessShares[ownerId] == 0) {
       return ownerId;
     }
     double[] shares = computeShares(ownerId, grant.standby().postId());
@@ -148,20 +187,17 @@ final class ForwarderSelector {
    * rates.
    */
   private double[] computeShares(int ownerId, int standbyId) {
-    double[] spareKbps = new double[demandKbps.length];
-    Arrays.setAll(
-        spareKbps,
-        postId -> canForward(postId) ? Math.max(0, budgetKbps[postId] - demandKbps[postId]) : 0);
-    double excessKbps = demandKbps[ownerId] - budgetKbps[ownerId];
-    double standbyKbps = Math.min(excessKbps, spareKbps[standbyId]);
-    spareKbps[standbyId] = 0;
-    double totalKbps = Arrays.stream(spareKbps).sum();
-    double remainingShare = (excessKbps - standbyKbps) / demandKbps[ownerId];
+    double[] weights = new double[spareKbps.length];
+    Arrays.setAll(weights, postId -> canForward(postId) ? spareKbps[postId] : 0);
+    double totalWeight = Arrays.stream(weights).sum();
+    double standbyShare =
+        canForward(standbyId) ? excessShares[ownerId] * acceptedShares[standbyId] : 0;
+    double otherShare = (excessShares[ownerId] - standbyShare) * forwardedShare;
     double[] shares =
-        Arrays.stream(spareKbps)
-            .map(kbps -> kbps == 0 ? 0 : remainingShare * kbps / totalKbps)
+        Arrays.stream(weights)
+            .map(kbps -> kbps == 0 ? 0 : otherShare * kbps / totalWeight)
             .toArray();
-    shares[standbyId] = standbyKbps / demandKbps[ownerId];
+    shares[standbyId] += standbyShare;
     shares[ownerId] = Math.max(0, 1 - Arrays.stream(shares).sum());
     return shares;
   }

@@ -177,9 +177,9 @@ final class LogRates {
     rate.sampleKbps =
         (double) (store.getAddedByteCount() - rate.byteCount) * Byte.SIZE / elapsedMillis;
     rate.byteCount = store.getAddedByteCount();
-    double changeKbps = rate.sampleKbps - rate.kbps;
-    // A busy shard that pauses for a vote needs its forwarders again at once.
-    rate.kbps += changeKbps / (changeKbps > 0 ? 2 : 8);
+    // A busy shard that pauses for a vote needs its forwarders again at once. Other samples weigh
+    // equally, or the jitter of arrivals would make every other owner appear busier than this one.
+    rate.kbps += (rate.sampleKbps - rate.kbps) / (rate.sampleKbps == 0 ? 8 : 2);
   }
 
   /** Watermarks and as-of times show the rate of updates even to a post that skips most of them. */

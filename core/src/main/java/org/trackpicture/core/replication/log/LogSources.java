@@ -98,10 +98,15 @@ final class LogSources {
   void selectSources(Grant grant, boolean isSubstituteBusy, boolean isOverloaded, long nowMillis) {
     long trialEndMillis = nowMillis + SourceMonitor.SOURCE_TRIAL_MILLIS;
     int preferredId = view.getPreferredSource(grant.standby().postId());
-    claimDueMillis = preferredId == primaryId ? claimDueMillis : Long.MAX_VALUE;
+    boolean isCurrent = nowMillis - held.getAsOfMillis() < SourceMonitor.SOURCE_TRIAL_MILLIS;
+    if (preferredId != primaryId) {
+      // A first standby is often replaced because its successor does not hear it. It cannot detect
+      // that, so it has a substitute until the successor's first claim.
+      boolean wasPublisher = primaryId == NONE && substituteId == NONE && isCurrent;
+      claimDueMillis = wasPublisher ? nowMillis : Long.MAX_VALUE;
+    }
     boolean isPrimarySilent =
         !isPeer(preferredId) || links.isSilent(preferredId) || nowMillis >= claimDueMillis;
-    boolean isCurrent = nowMillis - held.getAsOfMillis() < SourceMonitor.SOURCE_TRIAL_MILLIS;
     if (preferredId != primaryId || isPrimarySilent) {
       // A primary that is heard again needs a round trip or more for its retransmissions.
       primaryDeadlineMillis = isPrimarySilent && isCurrent ? nowMillis : trialEndMillis;

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -178,6 +179,47 @@ class LogReplicationTest {
     assertThat(cluster.getPost(3).dissemination.getStatus().lagMillis()).isLessThan(600);
     assertThat(follower.dissemination.getStatus().lagMillis()).isGreaterThanOrEqualTo(5_000);
     cluster.stopLoadAndConverge(5_000);
+  }
+
+  @Test
+  void snapshotArrivesWhileTheEntriesOfItsSourceFillTheLink() {
+    cluster.isolatedIds.add(follower.id);
+    cluster.load = () -> cluster.saveReport("track");
+    cluster.runFor(30_000);
+    TrackState missed = cluster.saveReport("track");
+    String busyId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "busy" + index)
+            .filter(trackId -> cluster.getShardOf(trackId).shard != shard.shard)
+            .findFirst()
+            .orElseThrow();
+    cluster.assignPair(cluster.getShardOf(busyId).shard, 1, 2);
+    cluster.load =
+        () -> {
+          IntStream.range(0, 50).forEach(index -> cluster.saveReport(busyId));
+          // Other traffic takes 99% of the downlink.
+          follower.downlinkFreeMillis =
+              Math.max(follower.downlinkFreeMillis, (double) cluster.nowMillis)
+                  + 0.99 * FakeCluster.TICK_MILLIS;
+        };
+    cluster.isolatedIds.clear();
+
+    cluster.runUntil(() -> follower.hasShown(missed), 10_000);
+    assertThat(follower.getCount("picture_snapshot_states_received")).isPositive();
+  }
+
+  @Test
+  void ownerThatLacksProcessorTimeLetsItsStandbySendTheEntries() {
+    startLoad();
+    FakePost owner = cluster.getPost(0);
+    owner.isOverloaded = true;
+    cluster.runFor(1_000);
+    long sentStateCount = owner.getCount("picture_states_sent");
+    cluster.runFor(2_000);
+
+    assertThat(owner.getCount("picture_states_sent")).isEqualTo(sentStateCount);
+    assertThat(follower.dissemination.getStatus().lagMillis()).isLessThan(600);
+    cluster.stopLoadAndConverge(1_000);
   }
 
   @Test
