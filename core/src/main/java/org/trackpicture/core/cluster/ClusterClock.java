@@ -178,10 +178,8 @@ final class ClusterClock {
     // too, both posts take the later time, because the earlier one would refuse correct reports.
     return verifiedReadings.stream()
         .mapToLong(ClockReading::clusterOffsetMillis)
-        .filter(
-            offset ->
-                offset >= offsetMillis + TOLERANCE_MILLIS / 2
-                    && offset < sortedOffsets.get(1) + TOLERANCE_MILLIS)
+        .filter(offset -> offset >= offsetMillis + TOLERANCE_MILLIS / 2)
+        .filter(offset -> offset < sortedOffsets.get(1) + TOLERANCE_MILLIS)
         .findFirst();
   }
 

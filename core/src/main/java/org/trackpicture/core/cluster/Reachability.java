@@ -111,12 +111,7 @@ public final class Reachability {
 
   public void refreshReachability(int relayId, int secondStandbyId) {
     updateMonitoring(relayId, secondStandbyId);
-    heardNeighbours = new BitSet();
-    for (int peerId : localPost.getPeerIds()) {
-      if (isNeighbour(peerId) && isResponsive(peerId)) {
-        heardNeighbours.set(peerId);
-      }
-    }
+    heardNeighbours = selectPeers(peerId -> isNeighbour(peerId) && isResponsive(peerId));
     reachable = expandNeighbours(peerId -> true, Beacon::twoHops);
     quorumContact = isQuorum(reachable);
     sendBeacons(
@@ -173,14 +168,10 @@ public final class Reachability {
   }
 
   private void updateMonitoring(int relayId, int secondStandbyId) {
-    BitSet selected = new BitSet();
-    if (!announcements.isRadio(localPost.getPostId())) {
-      localPost.getPeerIds().stream()
-          .filter(peerId -> !announcements.isRadio(peerId))
-          .forEach(selected::set);
-    } else {
-      selected.or(hubSelector.selectMonitoredPeers(relayId, secondStandbyId, monitored));
-    }
+    BitSet selected =
+        announcements.isRadio(localPost.getPostId())
+            ? hubSelector.selectMonitoredPeers(relayId, secondStandbyId, monitored)
+            : selectPeers(peerId -> !announcements.isRadio(peerId));
     for (int peerId : localPost.getPeerIds()) {
       if (selected.get(peerId) != monitored.get(peerId)) {
         links.setInterest(peerId, Links.Interest.MEMBERSHIP, selected.get(peerId));
@@ -196,13 +187,10 @@ public final class Reachability {
       Beacon previous = sentBeacons.get(peerId);
       // A former neighbour gets no more changes, so it must not keep a view that would become
       // stale.
+      boolean showsRelay = hearsRelay && announcements.isRadio(peerId);
       Beacon beacon =
           isNeighbour(peerId)
-              ? new Beacon(
-                  monitored.get(peerId),
-                  heardNeighbours,
-                  twoHops,
-                  hearsRelay && announcements.isRadio(peerId))
+              ? new Beacon(monitored.get(peerId), heardNeighbours, twoHops, showsRelay)
               : new Beacon(false, new BitSet(), new BitSet(), false);
       boolean isWithdrawal =
           previous != null
@@ -221,23 +209,24 @@ public final class Reachability {
 
   private BitSet expandNeighbours(IntPredicate isIncluded, Function<Beacon, BitSet> getHeardPosts) {
     BitSet posts = new BitSet();
-    heardNeighbours.stream()
-        .filter(isIncluded)
-        .forEach(
-            peerId -> {
-              posts.set(peerId);
-              Beacon beacon = receivedBeacons.get(peerId);
-              if (beacon != null) {
-                posts.or(getHeardPosts.apply(beacon));
-              }
-            });
+    for (int peerId : heardNeighbours.stream().filter(isIncluded).toArray()) {
+      posts.set(peerId);
+      Beacon beacon = receivedBeacons.get(peerId);
+      if (beacon != null) {
+        posts.or(getHeardPosts.apply(beacon));
+      }
+    }
     return posts;
   }
 
+  private BitSet selectPeers(IntPredicate filter) {
+    return localPost
+        .getRoster()
+        .selectMembers(id -> id != localPost.getPostId() && filter.test(id));
+  }
+
   private boolean isQuorum(BitSet posts) {
-    Roster roster = localPost.getRoster();
-    return roster.countVoters(postId -> postId == localPost.getPostId() || posts.get(postId))
-        >= roster.getQuorumSize();
+    return localPost.getRoster().isQuorum(id -> id == localPost.getPostId() || posts.get(id));
   }
 
   boolean isNeighbour(int peerId) {

@@ -168,19 +168,10 @@ public record RosterPost(
     String publicKey = reader.readString();
     int linkKbps = reader.readUnsignedInt();
     int voterCode = reader.readByte();
-    return new RosterPost(
-        id,
-        name,
-        address,
-        publicKey,
-        linkKbps,
-        voterCode == 1,
-        reader.readString(),
-        reader.readList(ByteReader::readString),
-        reader.readBoolean(),
-        voterCode == PENDING_VOTER_CODE,
-        "",
-        List.of(),
-        "");
+    String domain = reader.readString();
+    List<String> standbys = reader.readList(ByteReader::readString);
+    boolean isRetired = reader.readBoolean();
+    return new RosterPost(id, name, address, publicKey, linkKbps, false, domain, standbys, false)
+        .withStatus(voterCode == 1, isRetired, voterCode == PENDING_VOTER_CODE);
   }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.link.PathMeasurement;
 import org.trackpicture.core.link.PathQuality;
@@ -85,12 +86,9 @@ public final class SelfAssessment {
     // A post that receives nothing keeps its references until it has announced its impairment.
     if (!neighbourIds.isEmpty() || nowMillis - neighbourHeardAtMillis > 2 * CONFIRMATION_MILLIS) {
       // A post that reaches only radios cannot serve the fast posts, unless those are all lost.
-      referenceIds =
-          fastIds.size() >= 2
-                  && (!announcements.isRadio(localPost.getPostId())
-                      || reachability.hearsRelayedRadio())
-              ? fastIds
-              : neighbourIds;
+      boolean needsFastPosts =
+          !announcements.isRadio(localPost.getPostId()) || reachability.hearsRelayedRadio();
+      referenceIds = fastIds.size() >= 2 && needsFastPosts ? fastIds : neighbourIds;
     }
     long delayMillis = Math.max(nowMillis - refreshedAtMillis, inputDelayMillis);
     slowPollCount = delayMillis > MAX_POLL_INTERVAL_MILLIS ? slowPollCount + 1 : 0;
@@ -140,10 +138,9 @@ public final class SelfAssessment {
         slowAtMillisByPeer.put(peerId, nowMillis);
       }
     }
-    longPollTimesMillis.removeIf(timeMillis -> nowMillis - timeMillis > OVERLOAD_MEMORY_MILLIS);
-    slowAtMillisByPeer
-        .values()
-        .removeIf(timeMillis -> nowMillis - timeMillis > OVERLOAD_MEMORY_MILLIS);
+    Predicate<Long> isForgotten = timeMillis -> nowMillis - timeMillis > OVERLOAD_MEMORY_MILLIS;
+    longPollTimesMillis.removeIf(isForgotten);
+    slowAtMillisByPeer.values().removeIf(isForgotten);
   }
 
   /**
@@ -225,7 +222,7 @@ public final class SelfAssessment {
 
   /** Returns whether the fast link of {@code peerId} has a queue, which most other paths lack. */
   public boolean isPeerLinkFull(int peerId) {
-    return hasQueue(peerId)
+    return getQueueMillis(peerId) > FULL_QUEUE_MILLIS
         && !announcements.isRadio(peerId)
         && !announcements.isRadio(localPost.getPostId())
         && !isOverloadShared()
@@ -239,10 +236,6 @@ public final class SelfAssessment {
   public boolean isPeerLinkOverflowing(int peerId) {
     PathMeasurement path = links.getPathMeasurement(peerId);
     return path != null && path.lossFraction() > JAMMED_LOSS_FRACTION / 2 && isPeerLinkFull(peerId);
-  }
-
-  private boolean hasQueue(int peerId) {
-    return getQueueMillis(peerId) > FULL_QUEUE_MILLIS;
   }
 
   private long getQueueMillis(int peerId) {

@@ -72,15 +72,10 @@ final class MergeCoder {
     if (!aliasId.isEmpty() && aliasId.compareTo(primaryId) <= 0) {
       throw new MalformedDataException("an alias's id is not above that of its primary");
     }
+    long ageMillis =
+        model.selectField(Part.AGE, 0).codeSigned(timeMillis - actual.startedAtMillis());
     return new MergeState(
-        aliasId,
-        primaryId,
-        timeMillis
-            - model.selectField(Part.AGE, 0).codeSigned(timeMillis - actual.startedAtMillis()),
-        Phase.MERGING,
-        Origin.NONE,
-        false,
-        null);
+        aliasId, primaryId, timeMillis - ageMillis, Phase.MERGING, Origin.NONE, false, null);
   }
 
   private String codeId(String trackId, int context) {

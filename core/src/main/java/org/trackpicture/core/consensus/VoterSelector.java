@@ -35,12 +35,8 @@ record VoterSelector(Links links, Membership membership) {
   private int countPromptFastVoters() {
     long[] roundTripsMillis =
         membership.getPeerIds().stream()
-            .filter(
-                peerId ->
-                    membership.getRoster().isVoter(peerId)
-                        && !membership.isRadio(peerId)
-                        && membership.isAvailable(peerId)
-                        && !membership.isDraining(peerId))
+            .filter(peerId -> membership.getRoster().isVoter(peerId) && !membership.isRadio(peerId))
+            .filter(peerId -> membership.isAvailable(peerId) && !membership.isDraining(peerId))
             .mapToLong(links::getRoundTripMillis)
             .sorted()
             .toArray();

@@ -51,14 +51,12 @@ final class ClaimSelector {
 
   /** Returns one conflict per contradicting source, the most severe first. */
   List<Conflict> getConflicts() {
-    return contradictionsBySource.isEmpty()
-        ? List.of()
-        : contradictionsBySource.entrySet().stream()
-            .map(
-                entry ->
-                    new Conflict(Scope.getSourceName(entry.getKey().source()), entry.getValue()))
-            .sorted(Conflict.SEVERITY_ORDER)
-            .toList();
+    List<Conflict> conflicts = new ArrayList<>();
+    contradictionsBySource.forEach(
+        (source, stated) ->
+            conflicts.add(new Conflict(Scope.getSourceName(source.source()), stated)));
+    conflicts.sort(Conflict.SEVERITY_ORDER);
+    return List.copyOf(conflicts);
   }
 
   /** Returns the known claims of the sources that are still active, the most senior first. */
@@ -89,18 +87,17 @@ final class ClaimSelector {
    * local sources then say whether it is an exercise, so that a federate cannot hide an emergency.
    */
   private boolean hasLocalEvidence(SourceFacts federate) {
+    long minReportMillis = federate.getSupportMillis() - supportTimeoutMillis;
     return facts.sources().stream()
-        .filter(
-            source ->
-                !source.scope().isFederated()
-                    && !source.source().equals(TrackFacts.MANUAL_ENTRY)
-                    && source.lastReportAtMillis() > facts.getDroppedAtMillis(source.scope()))
-        .anyMatch(
-            source ->
-                source.lastReportAtMillis() >= federate.getSupportMillis() - supportTimeoutMillis
-                    || facts.events().stream()
-                        .anyMatch(
-                            event -> event.isAlert() && event.sources().contains(source.source())));
+        .filter(source -> !source.scope().isFederated())
+        .filter(source -> !source.source().equals(TrackFacts.MANUAL_ENTRY))
+        .filter(source -> source.lastReportAtMillis() > facts.getDroppedAtMillis(source.scope()))
+        .anyMatch(source -> source.lastReportAtMillis() >= minReportMillis || hasAlert(source));
+  }
+
+  private boolean hasAlert(SourceFacts source) {
+    return facts.events().stream()
+        .anyMatch(event -> event.isAlert() && event.sources().contains(source.source()));
   }
 
   /** The shown type fits the shown domain, and has the letter of the shown affiliation. */
@@ -119,12 +116,9 @@ final class ClaimSelector {
     if (shown != null) {
       Affiliation affiliation =
           Objects.requireNonNullElse(values.affiliation(), Affiliation.UNKNOWN);
-      values =
-          values.withValue(
-              Field.COT_TYPE,
-              CotAtoms.getAffiliation(shown) == affiliation
-                  ? shown
-                  : CotAtoms.replaceAffiliation(shown, affiliation));
+      boolean hasLetter = CotAtoms.getAffiliation(shown) == affiliation;
+      String type = hasLetter ? shown : CotAtoms.replaceAffiliation(shown, affiliation);
+      values = values.withValue(Field.COT_TYPE, type);
     }
     // A source that has since stated the shown domain has withdrawn its type of another domain.
     candidates.removeIf(

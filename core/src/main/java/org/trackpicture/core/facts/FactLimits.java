@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterSettings;
 
 /** Bounds a track's facts. Within a cluster only the owner applies it, and logs the result. */
@@ -25,13 +26,10 @@ public final class FactLimits {
     Predicate<TrackFacts> keepsView =
         smaller -> TrackView.computeView(smaller, settings).equals(view);
     TrackFacts limited = facts;
+    Comparator<SourceFacts> sourceOrder =
+        Comparator.comparingLong(SourceFacts::getLastActiveMillis);
     while (limited.sources().size() > MAX_SOURCE_COUNT) {
-      limited =
-          evictOne(
-              limited.sources(),
-              Comparator.comparingLong(SourceFacts::getLastActiveMillis),
-              limited::withSources,
-              keepsView);
+      limited = evictOne(limited.sources(), sourceOrder, limited::withSources, keepsView);
     }
     // Evicting a removal before the alerts that it has ended would raise them again.
     Comparator<Event> eventOrder =
@@ -51,37 +49,31 @@ public final class FactLimits {
 
   /** The oldest separations go first, and those of operators last. */
   private static TrackFacts limitMerges(TrackFacts facts) {
-    return facts.merges().size() <= MAX_MERGE_COUNT
-        ? facts
-        : facts.withMerges(
-            facts.merges().stream()
-                .sorted(
-                    Comparator.comparing(MergeState::phase)
-                        .thenComparing(merge -> !merge.isSeparatedByOperator())
-                        .thenComparingLong(merge -> -merge.startedAtMillis()))
-                .limit(MAX_MERGE_COUNT)
-                .sorted(MergeState.KEY_ORDER)
-                .toList());
+    if (facts.merges().size() <= MAX_MERGE_COUNT) {
+      return facts;
+    }
+    Comparator<MergeState> order =
+        Comparator.comparing(MergeState::phase)
+            .thenComparing(merge -> !merge.isSeparatedByOperator())
+            .thenComparingLong(merge -> -merge.startedAtMillis());
+    Stream<MergeState> kept = facts.merges().stream().sorted(order).limit(MAX_MERGE_COUNT);
+    return facts.withMerges(kept.sorted(MergeState.KEY_ORDER).toList());
   }
 
   static boolean isShown(Event event, TrackView view) {
     return event.isAlert()
         && view.alerts().stream()
-            .anyMatch(
-                alert ->
-                    alert.kind() == event.key().kind()
-                        && alert.statedAtMillis() == event.getStatedAtMillis());
+            .filter(alert -> alert.kind() == event.key().kind())
+            .anyMatch(alert -> alert.statedAtMillis() == event.getStatedAtMillis());
   }
 
   /** Each id counts by itself, because a separation shows its own alerts again. */
   static boolean isNewestOfKind(Event event, List<Event> events) {
     return events.stream()
-        .noneMatch(
-            other ->
-                other.key().type() == event.key().type()
-                    && other.key().kind() == event.key().kind()
-                    && other.key().scope().equals(event.key().scope())
-                    && Event.KEY_ORDER.compare(other, event) > 0);
+        .filter(other -> other.key().type() == event.key().type())
+        .filter(other -> other.key().kind() == event.key().kind())
+        .filter(other -> other.key().scope().equals(event.key().scope()))
+        .noneMatch(other -> Event.KEY_ORDER.compare(other, event) > 0);
   }
 
   /** Removes the first element in {@code order} whose removal keeps the view, or else the first. */

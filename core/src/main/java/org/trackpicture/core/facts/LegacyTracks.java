@@ -96,14 +96,8 @@ public final class LegacyTracks {
     LegacyTracks track = new LegacyTracks(settings, Observation.readFrom(reader));
     track.readAttributes(reader);
     boolean isDropped = reader.readBoolean();
-    return new TrackState(
-        id,
-        version,
-        epoch,
-        ownerId,
-        track.observation,
-        track.createAttributes(id, isDropped),
-        isDropped);
+    Attributes attributes = track.createAttributes(id, isDropped);
+    return new TrackState(id, version, epoch, ownerId, track.observation, attributes, isDropped);
   }
 
   public static LogBatch readBatch(ByteReader reader, ClusterSettings settings) {
@@ -178,11 +172,8 @@ public final class LegacyTracks {
     if (copy == null
         || facts.sources().stream()
             .map(source -> source.findClaim(Field.LABEL))
-            .noneMatch(
-                label ->
-                    label != null
-                        && label.firstKnownAtMillis() == SENIOR_MILLIS
-                        && label.statedAtMillis() - timeoutMillis == copy.statedAtMillis())) {
+            .filter(label -> label != null && label.firstKnownAtMillis() == SENIOR_MILLIS)
+            .noneMatch(label -> label.statedAtMillis() - timeoutMillis == copy.statedAtMillis())) {
       return state;
     }
     long timeMillis =
@@ -205,13 +196,9 @@ public final class LegacyTracks {
       facts = facts.expireAlerts(Long.MAX_VALUE).joinFacts(createDrop(droppedAtMillis));
     } else if (facts.events().stream()
         .anyMatch(event -> event.getStatedAtMillis() == UNDATED_MILLIS)) {
-      facts =
-          facts
-              .selectEvents(event -> event.getStatedAtMillis() != UNDATED_MILLIS)
-              .joinFacts(
-                  createStaleMark(
-                      UNDATED_MILLIS + 1,
-                      Math.max(clusterTimeMillis, facts.getLastRemovalMillis())));
+      long untilMillis = Math.max(clusterTimeMillis, facts.getLastRemovalMillis());
+      facts = facts.selectEvents(event -> event.getStatedAtMillis() != UNDATED_MILLIS);
+      facts = facts.joinFacts(createStaleMark(UNDATED_MILLIS + 1, untilMillis));
     } else {
       return state;
     }
@@ -232,13 +219,8 @@ public final class LegacyTracks {
             (flags & HAS_COT_TYPE) == 0 ? "" : reader.readString());
     if (flags == 0) {
       Affiliation affiliation = reader.readNullable(input -> input.readEnum(Affiliation.values()));
-      decisions =
-          new Decisions(
-              affiliation,
-              Origin.NONE,
-              reader.readNullable(ByteReader::readString),
-              Origin.NONE,
-              Origin.NONE);
+      String label = reader.readNullable(ByteReader::readString);
+      decisions = new Decisions(affiliation, Origin.NONE, label, Origin.NONE, Origin.NONE);
     }
     if ((flags & HAS_SOURCES) != 0) readSources(reader);
     if ((flags & HAS_CONFLICT) != 0)
@@ -336,15 +318,11 @@ public final class LegacyTracks {
         isStandalone || isUnknownId ? 0 : Math.max(observedAtMillis, enteredAtMillis);
     Quality positionQuality =
         hasAlertType ? quality.withValidity(baseValiditySeconds).withCotDetail("") : quality;
+    long entryMillis = enteredAtMillis >= observedAtMillis ? enteredAtMillis : 0;
     TrackFacts facts =
         createClaims(hasAlertType, reportedAtMillis)
             .withPosition(
-                new Position(
-                    observation,
-                    positionQuality,
-                    sources.get(0),
-                    enteredAtMillis >= observedAtMillis ? enteredAtMillis : 0,
-                    true))
+                new Position(observation, positionQuality, sources.get(0), entryMillis, true))
             .withAmendments(Amendments.fromDecisions(decisions))
             .joinFacts(createRemovals(isDropped, hasAlertType, reportedAtMillis));
     if (hasAlertType || alertedAtMillis != 0) {
@@ -453,13 +431,11 @@ public final class LegacyTracks {
                   withdrawnAtMillis == 0 ? UNDATED_MILLIS : UNDATED_MILLIS + 1,
                   Math.max(withdrawnAtMillis, minMillis)));
     }
+    Request cancellation =
+        Request.Withdrawal.createCancellation("", withdrawal.operator(), withdrawnAtMillis, null);
     return withdrawnAtMillis == 0
         ? facts
-        : facts.joinFacts(
-            RequestFacts.createFacts(
-                Request.Withdrawal.createCancellation(
-                    "", withdrawal.operator(), withdrawnAtMillis, null),
-                settings));
+        : facts.joinFacts(RequestFacts.createFacts(cancellation, settings));
   }
 
   private static TrackFacts createDrop(long droppedAtMillis) {

@@ -34,14 +34,13 @@ public final class LocalAdmission {
     if (admission.limits.checkRequest(request, report, shown, nowMillis) != null) {
       return null;
     }
-    Verdict verdict =
-        report == null
-            ? Verdict.KEEPS
-            : admission.positionRules.judgePosition(
-                shown,
-                report,
-                request instanceof Request.ManualEntry entry ? entry.origin().decidedAtMillis() : 0,
-                () -> Objects.requireNonNullElse(report.domain(), Domain.UNKNOWN));
+    Verdict verdict = Verdict.KEEPS;
+    if (report != null) {
+      long enteredAtMillis =
+          request instanceof Request.ManualEntry entry ? entry.origin().decidedAtMillis() : 0;
+      Domain domain = Objects.requireNonNullElse(report.domain(), Domain.UNKNOWN);
+      verdict = admission.positionRules.judgePosition(shown, report, enteredAtMillis, () -> domain);
+    }
     batch.takeBatch();
     Admission.Admitted admitted =
         report != null && verdict.outcome() == Outcome.IMPLAUSIBLE && !report.isAlert()

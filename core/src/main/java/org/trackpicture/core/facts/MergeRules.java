@@ -198,15 +198,18 @@ final class MergeRules {
         Phase.SEPARATED,
         merge ->
             merge.startedAtMillis() < minActiveMillis
-                && facts.merges().stream()
-                    .noneMatch(
-                        child -> child.primaryId().equals(merge.aliasId()) && child.isActive())
-                && facts.sources().stream()
-                    .filter(source -> source.scope().trackId().equals(merge.aliasId()))
-                    .allMatch(source -> source.getLastActiveMillis() < minActiveMillis)
-                && facts.events().stream()
-                    .filter(event -> event.key().scope().trackId().equals(merge.aliasId()))
-                    .allMatch(event -> event.untilMillis() < minActiveMillis || event.isExpired()));
+                && isIdle(facts, merge.aliasId(), minActiveMillis));
+  }
+
+  private static boolean isIdle(TrackFacts facts, String aliasId, long minActiveMillis) {
+    return facts.merges().stream()
+            .noneMatch(child -> child.primaryId().equals(aliasId) && child.isActive())
+        && facts.sources().stream()
+            .filter(source -> source.scope().trackId().equals(aliasId))
+            .allMatch(source -> source.getLastActiveMillis() < minActiveMillis)
+        && facts.events().stream()
+            .filter(event -> event.key().scope().trackId().equals(aliasId))
+            .allMatch(event -> event.untilMillis() < minActiveMillis || event.isExpired());
   }
 
   private static TrackFacts advanceMerges(

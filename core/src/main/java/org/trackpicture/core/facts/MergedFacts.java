@@ -3,6 +3,7 @@ package org.trackpicture.core.facts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.MergeState.Phase;
 import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
@@ -92,18 +94,16 @@ public final class MergedFacts {
       if (aliasId.isEmpty()) {
         events.add(facts.events().get(index));
       } else if (event.isAlert()) {
+        List<String> sources =
+            event.sources().stream().map(name -> Scope.getSourceName(name) + " (merged)").toList();
+        long firstMillis =
+            Math.max(event.receipts().firstMillis(), getMergedAtMillis(facts, aliasId));
+        Event.Receipts receipts =
+            new Event.Receipts(firstMillis, event.receipts().lastFeedMillis());
+        boolean isExpired = event.isExpired() || !isMerged(facts, aliasId);
         events.add(
             new Event(
-                event.key(),
-                event.sources().stream()
-                    .map(source -> Scope.getSourceName(source) + " (merged)")
-                    .toList(),
-                new Event.Receipts(
-                    Math.max(event.receipts().firstMillis(), getMergedAtMillis(facts, aliasId)),
-                    event.receipts().lastFeedMillis()),
-                event.untilMillis(),
-                event.isExpired() || !isMerged(facts, aliasId),
-                event.content()));
+                event.key(), sources, receipts, event.untilMillis(), isExpired, event.content()));
       }
     }
     return facts.withEvents(List.copyOf(events));
@@ -146,24 +146,20 @@ public final class MergedFacts {
    */
   private static TrackFacts restorePosition(
       TrackFacts facts, Position ofAlias, Precision precision) {
-    return facts.merges().stream()
-        .filter(merge -> merge.primaryId().isEmpty())
-        .flatMap(merge -> Stream.ofNullable(merge.primaryPosition()))
-        .max(Position.TIME_ORDER)
-        .filter(
-            own ->
-                own.hasFix()
-                    && facts.getLastReportMillis()
-                        <= Math.max(
-                            own.enteredAtMillis(),
-                            precision.toMillis(own.observation().time() + 1)))
-        .map(
-            own ->
-                facts.withPosition(
-                    own.withObservation(
-                        own.observation().withTime(ofAlias.observation().time()),
-                        own.quality().withUndated())))
-        .orElse(facts);
+    Position own =
+        facts.merges().stream()
+            .filter(merge -> merge.primaryId().isEmpty())
+            .flatMap(merge -> Stream.ofNullable(merge.primaryPosition()))
+            .max(Position.TIME_ORDER)
+            .orElse(null);
+    if (own == null
+        || !own.hasFix()
+        || facts.getLastReportMillis()
+            > Math.max(own.enteredAtMillis(), precision.toMillis(own.observation().time() + 1))) {
+      return facts;
+    }
+    Observation observation = own.observation().withTime(ofAlias.observation().time());
+    return facts.withPosition(own.withObservation(observation, own.quality().withUndated()));
   }
 
   /** Returns {@code facts} with the own position of {@code before}, if an alias has replaced it. */
@@ -176,13 +172,10 @@ public final class MergedFacts {
         || Scope.getAliasId(next.source()).isEmpty()) {
       return facts;
     }
+    Predicate<MergeState> isOfAlias = merge -> merge.primaryId().isEmpty() && merge.isActive();
     return facts.withMerges(
         facts.merges().stream()
-            .map(
-                merge ->
-                    merge.primaryId().isEmpty() && merge.isActive()
-                        ? merge.withProgress(merge.phase(), own)
-                        : merge)
+            .map(merge -> isOfAlias.test(merge) ? merge.withProgress(merge.phase(), own) : merge)
             .toList());
   }
 
@@ -231,17 +224,12 @@ public final class MergedFacts {
   /** An operator who has cleared a value of the merged track has also cleared that of the alias. */
   private static List<Amendments> selectClearings(TrackFacts facts, long sinceMillis) {
     Decisions shown = TrackView.selectAmendments(facts).removeOwnersClearing();
-    UnaryOperator<Origin> selectRecent =
-        origin -> origin.decidedAtMillis() > sinceMillis ? origin : Origin.NONE;
-    return Amendments.fromDecisions(
-        new Decisions(
-            null,
-            shown.affiliation() == null
-                ? selectRecent.apply(shown.affiliationOrigin())
-                : Origin.NONE,
-            null,
-            shown.label() == null ? selectRecent.apply(shown.labelOrigin()) : Origin.NONE,
-            Origin.NONE));
+    BiFunction<@Nullable Object, Origin, Origin> selectClearing =
+        (value, origin) ->
+            value == null && origin.decidedAtMillis() > sinceMillis ? origin : Origin.NONE;
+    Origin ofAffiliation = selectClearing.apply(shown.affiliation(), shown.affiliationOrigin());
+    Origin ofLabel = selectClearing.apply(shown.label(), shown.labelOrigin());
+    return Amendments.fromDecisions(new Decisions(null, ofAffiliation, null, ofLabel, Origin.NONE));
   }
 
   /**

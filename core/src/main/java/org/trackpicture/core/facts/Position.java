@@ -2,8 +2,10 @@ package org.trackpicture.core.facts;
 
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.Interned;
 
 /**
@@ -27,6 +29,17 @@ public record Position(
   private static final Comparator<Position> TOTAL_ORDER =
       TIME_ORDER.thenComparing(Position::toString);
 
+  /** Returns the position of {@code version}. It has a fix if {@code isReported}, even at 0, 0. */
+  public static Position fromVersion(TrackState version, boolean isReported) {
+    Attributes attributes = version.attributes();
+    return new Position(
+        version.observation(),
+        attributes.quality(),
+        attributes.source(),
+        attributes.lineage().enteredAtMillis(),
+        isReported || version.observation().hasFix(attributes.quality()));
+  }
+
   static @Nullable Position joinPositions(@Nullable Position first, @Nullable Position second) {
     if (first == null || second == null) {
       return first == null ? second : first;
@@ -34,7 +47,7 @@ public record Position(
     return first.equals(second) || TOTAL_ORDER.compare(first, second) >= 0 ? first : second;
   }
 
-  Position withSource(String newSource) {
+  public Position withSource(String newSource) {
     return new Position(observation, quality, newSource, enteredAtMillis, hasFix);
   }
 

@@ -234,24 +234,16 @@ final class PositionRules {
           <= (canBeCopy ? MAX_RECEIVER_SPREAD_MILLIS : 0)) {
         return false;
       }
+      Domain domain = held.attributes().domain();
       if (Kinematics.isReachable(
-          precision,
-          held.attributes().domain(),
-          last.observation(),
-          last.quality(),
-          observation,
-          report.quality())) {
+          precision, domain, last.observation(), last.quality(), observation, report.quality())) {
         reportCount += last.reportCount();
       }
     }
     if (reportCount < RELOCATION_REPORT_COUNT) {
+      Quality quality = report.quality().toStoredForm();
       batch.addRecord(
-          new Relocation(
-              held.id(),
-              held.observation().time(),
-              observation,
-              report.quality().toStoredForm(),
-              reportCount));
+          new Relocation(held.id(), held.observation().time(), observation, quality, reportCount));
       batch.addBarrier();
     }
     return reportCount >= RELOCATION_REPORT_COUNT;

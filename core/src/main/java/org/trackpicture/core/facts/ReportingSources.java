@@ -123,12 +123,9 @@ final class ReportingSources {
         candidate.intervalMillis == 0
             && ageMillis > MAX_SCAN_MILLIS
             && !Kinematics.isBehindCourse(precision, held.observation(), report.observation());
-    return isPreferred
-        && (isSpotReport
-            || !canBeBehind(
-                held,
-                report,
-                candidate.previousWaypoint != null || reporting == null ? candidate : reporting));
+    SourceHistory course =
+        candidate.previousWaypoint != null || reporting == null ? candidate : reporting;
+    return isPreferred && (isSpotReport || !canBeBehind(held, report, course));
   }
 
   /** Returns whether a source of this cluster is not yet overdue at {@code report}. */

@@ -85,12 +85,8 @@ public final class RequestFacts {
     boolean isAlert = report.isAlert();
     Quality quality =
         isAlert ? report.quality().withValidity(0).withCotDetail("") : report.quality();
-    return new Position(
-        report.observation(),
-        quality,
-        report.source(),
-        enteredAtMillis,
-        !isAlert || report.hasFix());
+    boolean hasFix = !isAlert || report.hasFix();
+    return new Position(report.observation(), quality, report.source(), enteredAtMillis, hasFix);
   }
 
   /** It precedes the name by 1 ms, because the feed's next name can have the same time. */

@@ -45,12 +45,8 @@ final class RequestLimits {
     if (request instanceof Request.Dated dated) {
       refusal = checkDecision(dated, held, nowMillis);
     } else if (request instanceof Request.Withdrawal withdrawal) {
-      refusal =
-          checkLead(
-              Template.FUTURE_WITHDRAWAL,
-              RequestFacts.dateWithdrawal(withdrawal),
-              nowMillis,
-              nowMillis);
+      long timeMillis = RequestFacts.dateWithdrawal(withdrawal);
+      refusal = checkLead(Template.FUTURE_WITHDRAWAL, timeMillis, nowMillis, nowMillis);
     } else if (request instanceof Request.Facts submitted) {
       TrackFacts facts = submitted.facts();
       long timeMillis = Math.max(facts.getLastActiveMillis(), facts.getLastRemovalMillis());
@@ -78,12 +74,10 @@ final class RequestLimits {
 
   private static @Nullable Result checkLead(
       Template template, long timeMillis, long baseMillis, long nowMillis) {
-    return timeMillis > baseMillis + ClusterSettings.MAX_FUTURE_MILLIS
+    long maxLeadMillis = ClusterSettings.MAX_FUTURE_MILLIS;
+    return timeMillis > baseMillis + maxLeadMillis
         ? template.createRefusal(
-            RefusalReason.FUTURE_TIMESTAMP,
-            timeMillis,
-            ClusterSettings.MAX_FUTURE_MILLIS,
-            nowMillis)
+            RefusalReason.FUTURE_TIMESTAMP, timeMillis, maxLeadMillis, nowMillis)
         : null;
   }
 
@@ -158,12 +152,9 @@ final class RequestLimits {
     long enteredAtMillis = facts.getLastReportMillis(TrackFacts.MANUAL_ENTRY);
     if (request instanceof Request.Naming naming) {
       Claim claim = facts.findClaim(naming.source(), Field.LABEL);
-      return LongStream.of(
-          Math.max(
-              afterDropMillis,
-              claim == null || claim.value().equals(naming.label())
-                  ? 0
-                  : claim.statedAtMillis() + 1));
+      return claim == null || claim.value().equals(naming.label())
+          ? LongStream.of(afterDropMillis)
+          : LongStream.of(Math.max(afterDropMillis, claim.statedAtMillis() + 1));
     }
     if (request instanceof Request.ManualEntry entry) {
       boolean isObservedAtDecision =

@@ -117,18 +117,16 @@ public final class Restorations {
         order > 0 && !isAhead
             ? Long.MIN_VALUE
             : Math.max(earlier.observation().time(), present.observation().time());
-    TrackFacts facts =
-        FactLimits.limitFacts(
-            (restored.drops().stream().allMatch(presentFacts::isInForce)
-                    ? presentFacts
-                    : presentFacts.confirmDrops(presentFacts::isInForce))
-                .joinFacts(expireNewAlerts(restored, presentFacts, nowMillis))
-                .withPosition(
-                    (isAhead
-                            ? inheritValidity(restored, presentPosition)
-                            : inheritValidity(presentFacts, restoredPosition))
-                        .withMinTime(minTime)),
-            settings);
+    TrackFacts confirmed =
+        restored.drops().stream().allMatch(presentFacts::isInForce)
+            ? presentFacts
+            : presentFacts.confirmDrops(presentFacts::isInForce);
+    Position position =
+        isAhead
+            ? inheritValidity(restored, presentPosition)
+            : inheritValidity(presentFacts, restoredPosition);
+    TrackFacts facts = confirmed.joinFacts(expireNewAlerts(restored, presentFacts, nowMillis));
+    facts = FactLimits.limitFacts(facts.withPosition(position.withMinTime(minTime)), settings);
     TrackView view = TrackView.computeView(facts, settings);
     TrackState contents =
         TrackVersions.createContents(present.id(), present, facts, view, settings);

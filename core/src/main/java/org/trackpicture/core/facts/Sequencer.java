@@ -338,13 +338,11 @@ public final class Sequencer {
     TrackState earlier = restoration.state();
     long observedAtMillis = precision.toMillis(earlier.observation().time());
     if (joined == null) {
+      long lifetimeMillis = settings.getLifetimeMillis(earlier.attributes());
       return held != null
           ? held.toSuperseded()
           : Template.OLD_OBSERVATION.createRefusal(
-              RefusalReason.TOO_OLD,
-              observedAtMillis,
-              settings.getLifetimeMillis(earlier.attributes()),
-              nowMillis);
+              RefusalReason.TOO_OLD, observedAtMillis, lifetimeMillis, nowMillis);
     }
     TrackState contents = joined.contents();
     if (held == null) {

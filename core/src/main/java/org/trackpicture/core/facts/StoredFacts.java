@@ -1,14 +1,13 @@
 package org.trackpicture.core.facts;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
-import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -91,35 +90,20 @@ public record StoredFacts(
    */
   TrackFacts expandFacts(TrackState version, Precision precision, boolean repeatsClaims) {
     TrackFacts facts = facts();
-    Attributes attributes = version.attributes();
-    Observation observation = version.observation();
+    long time = version.observation().time();
     SourceFacts reporter =
-        observation.time() > observationTime ? facts.findSource(attributes.source()) : null;
-    TrackFacts expanded =
-        reporter == null
-            ? facts
-            : replaceSource(
-                facts,
-                reporter.restateClaims(
-                    repeatsClaims ? reporter.getFieldMask(reporter.lastReportAtMillis()) : 0,
-                    precision.toMillis(observation.time()),
-                    true));
-    if (facts.position() != null && observation.time() == observationTime) {
-      return expanded;
+        time > observationTime ? facts.findSource(version.attributes().source()) : null;
+    if (reporter != null) {
+      int fieldMask = repeatsClaims ? reporter.getFieldMask(reporter.lastReportAtMillis()) : 0;
+      List<SourceFacts> sources = new ArrayList<>(facts.sources());
+      sources.set(
+          sources.indexOf(reporter),
+          reporter.restateClaims(fieldMask, precision.toMillis(time), true));
+      facts = facts.withSources(List.copyOf(sources));
     }
-    return expanded.withPosition(
-        new Position(
-            observation,
-            attributes.quality(),
-            attributes.source(),
-            attributes.lineage().enteredAtMillis(),
-            observation.hasFix(attributes.quality()) || expanded.getLastReportMillis() != 0));
-  }
-
-  static TrackFacts replaceSource(TrackFacts facts, SourceFacts source) {
-    return facts.withSources(
-        TrackFacts.joinLists(
-            facts.sources(), List.of(source), SourceFacts.KEY_ORDER, (held, next) -> next));
+    return facts.position() != null && time == observationTime
+        ? facts
+        : facts.withPosition(Position.fromVersion(version, facts.getLastReportMillis() != 0));
   }
 
   /**

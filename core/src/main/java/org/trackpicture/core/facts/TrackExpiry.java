@@ -42,18 +42,11 @@ final class TrackExpiry {
         collectTombstone(track, clusterTimeMillis);
       } else if (settings.isExpired(track, expiryTime.getMillis(track))) {
         long expiredAtMillis = canPrecedeColdStart(track) ? clusterTimeMillis : 0;
-        versions.appendVersion(
-            track,
-            track
-                .withAttributes(track.attributes().withExpiredAt(expiredAtMillis))
-                .withDropped(true));
+        versions.appendVersion(track, track.toExpired(expiredAtMillis));
       } else {
         long timeMillis = expiryTime.getMillis(track);
-        TrackFacts facts =
-            batch
-                .getFacts(track)
-                .expireAlerts(timeMillis)
-                .joinFacts(expireMerges(track, timeMillis));
+        TrackFacts facts = batch.getFacts(track).expireAlerts(timeMillis);
+        facts = facts.joinFacts(expireMerges(track, timeMillis));
         versions.showFacts(track, track, FactLimits.limitFacts(facts, settings));
       }
     }

@@ -75,12 +75,10 @@ public final class TrackVersions {
   /** Returns {@code contents} with a time of revival that follows each drop and observation. */
   static TrackState markRevival(TrackState contents, TrackFacts facts) {
     long timeMillis =
-        facts.events().stream()
-            .filter(Event::isAlert)
-            .mapToLong(alert -> alert.receipts().getLastMillis())
-            .reduce(
-                Math.max(facts.getLastReportMillis(), facts.getDroppedAtMillis(Scope.OWN) + 1),
-                Math::max);
+        Math.max(facts.getLastReportMillis(), facts.getDroppedAtMillis(Scope.OWN) + 1);
+    for (Event event : facts.events()) {
+      timeMillis = Math.max(timeMillis, event.isAlert() ? event.receipts().getLastMillis() : 0);
+    }
     Attributes attributes = contents.attributes();
     return contents.withAttributes(
         attributes.withLineage(attributes.lineage().withRevivedAt(timeMillis)));

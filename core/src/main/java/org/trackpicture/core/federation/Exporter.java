@@ -191,11 +191,8 @@ final class Exporter {
   private boolean hasPermittedMarkings(TrackFacts facts) {
     return facts.sources().stream()
         .map(source -> source.findClaim(Field.MARKING))
-        .allMatch(
-            claim ->
-                claim == null
-                    || !Field.isKnown(claim.value())
-                    || federate.markings().contains((String) claim.value()));
+        .filter(claim -> claim != null && Field.isKnown(claim.value()))
+        .allMatch(claim -> federate.markings().contains((String) claim.value()));
   }
 
   /**
@@ -211,11 +208,6 @@ final class Exporter {
     }
     return !origin.isEmpty() && sent != null && sent.track().position() != null
         ? sent.track().position()
-        : new Position(
-            state.observation(),
-            attributes.quality(),
-            "",
-            attributes.lineage().enteredAtMillis(),
-            state.observation().hasFix(attributes.quality()) || !attributes.isAlert());
+        : Position.fromVersion(state, !attributes.isAlert()).withSource("");
   }
 }

@@ -176,15 +176,10 @@ final class GatewayLink implements LinkListener {
           isReady && exporter != null
               ? exporter.createFrame(capacityBytes, pictureLagMillis, nowMillis)
               : null;
-      links.sendMessage(
-          peerId,
-          Channel.PICTURE,
-          RecordCodec.encode(
-              new GatewayMessage(
-                  isReady,
-                  importer == null ? 0 : importer.subscription,
-                  federate.quota().maxTrackCount(),
-                  frame)));
+      int subscription = importer == null ? 0 : importer.subscription;
+      GatewayMessage message =
+          new GatewayMessage(isReady, subscription, federate.quota().maxTrackCount(), frame);
+      links.sendMessage(peerId, Channel.PICTURE, RecordCodec.encode(message));
       nextFrameMillis = nowMillis + TimeBase.CHECK_INTERVAL_MILLIS;
       nextHeartbeatMillis = nowMillis + TimeBase.RELAY_HEARTBEAT_MILLIS;
     }

@@ -63,9 +63,8 @@ final class ImportRules {
             || federate.globalPrefixes().stream().anyMatch(id::startsWith)
             || isUuid(id)
             || allFederates.stream()
-                .anyMatch(
-                    third ->
-                        !third.name().equals(federate.name()) && id.startsWith(third.name() + ":"));
+                .filter(third -> !third.name().equals(federate.name()))
+                .anyMatch(third -> id.startsWith(third.name() + ":"));
     String prefixed = federate.name() + ":" + id;
     return isGlobal ? id : isValid(prefixed) ? prefixed : hashed;
   }
@@ -106,15 +105,9 @@ final class ImportRules {
         facts.amendments().subList(0, Math.min(1, facts.amendments().size()))) {
       Decisions decisions = stated.decisions();
       checkText(Objects.requireNonNullElse(decisions.label(), ""));
-      amendments.add(
-          new Amendments(
-              scope,
-              new Decisions(
-                  decisions.affiliation(),
-                  convertOrigin(decisions.affiliationOrigin(), source),
-                  decisions.label(),
-                  convertOrigin(decisions.labelOrigin(), source),
-                  Origin.NONE)));
+      Origin ofAffiliation = convertOrigin(decisions.affiliationOrigin(), source);
+      Origin ofLabel = convertOrigin(decisions.labelOrigin(), source);
+      amendments.add(new Amendments(scope, decisions.withOrigins(ofAffiliation, ofLabel)));
     }
     List<Event> events = new ArrayList<>();
     for (Event event : facts.events()) {
@@ -136,13 +129,10 @@ final class ImportRules {
         statement.isReported(),
         statement.isWithdrawn(),
         statement.values().removeUnknownValues(),
-        new TrackFacts(
-            null,
-            List.of(),
-            List.copyOf(amendments),
-            List.copyOf(drops),
-            List.copyOf(events),
-            List.of()));
+        TrackFacts.NONE
+            .withAmendments(List.copyOf(amendments))
+            .withDrops(List.copyOf(drops))
+            .withEvents(List.copyOf(events)));
   }
 
   private static Origin convertOrigin(Origin origin, String source) {
@@ -166,14 +156,10 @@ final class ImportRules {
             && (Double.isNaN(speed) || speed >= 0),
         "an observation is out of range");
     Quality quality = position.quality().toStoredForm().withCotDetail("");
+    long timeMillis = from.toMillis(observation.time());
+    double altitude = from.toMetres(observation.altitude());
     return new Position(
-        to.roundObservation(
-            from.toMillis(observation.time()),
-            latitude,
-            longitude,
-            from.toMetres(observation.altitude()),
-            speed,
-            course),
+        to.roundObservation(timeMillis, latitude, longitude, altitude, speed, course),
         position.enteredAtMillis() == 0 ? quality : quality.withUnlimitedReach(),
         source,
         position.enteredAtMillis(),

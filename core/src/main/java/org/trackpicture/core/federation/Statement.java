@@ -195,19 +195,12 @@ record Statement(
     }
     Decisions amended = findDecisions(held, scope);
     Decisions expected = findDecisions(decisions, scope);
+    boolean hasAffiliation = expected.affiliation() == amended.affiliation();
+    boolean hasLabel = Objects.equals(expected.label(), amended.label());
     Decisions corrected =
-        new Decisions(
-            expected.affiliation(),
-            selectOrigin(
-                expected.affiliationOrigin(),
-                amended.affiliationOrigin(),
-                expected.affiliation() == amended.affiliation()),
-            expected.label(),
-            selectOrigin(
-                expected.labelOrigin(),
-                amended.labelOrigin(),
-                Objects.equals(expected.label(), amended.label())),
-            Origin.NONE);
+        expected.withOrigins(
+            selectOrigin(expected.affiliationOrigin(), amended.affiliationOrigin(), hasAffiliation),
+            selectOrigin(expected.labelOrigin(), amended.labelOrigin(), hasLabel));
     return TrackFacts.NONE
         .withEvents(List.copyOf(events))
         .withAmendments(
@@ -224,15 +217,14 @@ record Statement(
   private List<Event> findRemovedAlerts(TrackFacts held, Scope scope) {
     return held.events().stream()
         .filter(event -> event.isAlert() && !event.isExpired() && event.key().scope().equals(scope))
-        .filter(
-            event ->
-                decisions.events().stream()
-                    .noneMatch(
-                        stated ->
-                            stated.isAlert()
-                                && stated.key().kind() == event.key().kind()
-                                && stated.getStatedAtMillis() >= event.getStatedAtMillis()))
+        .filter(event -> !hasAlertSince(event))
         .toList();
+  }
+
+  private boolean hasAlertSince(Event alert) {
+    return decisions.events().stream()
+        .filter(stated -> stated.isAlert() && stated.key().kind() == alert.key().kind())
+        .anyMatch(stated -> stated.getStatedAtMillis() >= alert.getStatedAtMillis());
   }
 
   private static Decisions findDecisions(TrackFacts facts, Scope scope) {

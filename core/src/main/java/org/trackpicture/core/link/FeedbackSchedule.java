@@ -44,13 +44,8 @@ final class FeedbackSchedule {
     if (++segmentCount >= MAX_UNACKNOWLEDGED_SEGMENTS) {
       delayMillis = 0;
     } else if (hasGap && !peer.isSlow() && (!hadGap || !peer.getAccessLink().isUplinkBusy())) {
-      delayMillis =
-          hadGap
-              ? Math.max(
-                  0,
-                  Math.min(
-                      delayMillis, lastAcknowledgementMillis + GAP_INTERVAL_MILLIS - nowMillis))
-              : 0;
+      long remainingMillis = lastAcknowledgementMillis + GAP_INTERVAL_MILLIS - nowMillis;
+      delayMillis = hadGap ? Math.max(0, Math.min(delayMillis, remainingMillis)) : 0;
     }
     requestAcknowledgement(nowMillis + delayMillis);
   }

@@ -184,12 +184,9 @@ final class LocalBearers {
   }
 
   BearerStatus getStatus(long nowMillis) {
-    return new BearerStatus(
-        currentIndex,
-        IntStream.range(0, bearers.size())
-            .filter(
-                index -> nowMillis - arrivalMillis[index] <= PathSelector.MAX_PROBE_INTERVAL_MILLIS)
-            .boxed()
-            .toList());
+    long sinceMillis = nowMillis - PathSelector.MAX_PROBE_INTERVAL_MILLIS;
+    IntStream heard =
+        IntStream.range(0, bearers.size()).filter(index -> arrivalMillis[index] >= sinceMillis);
+    return new BearerStatus(currentIndex, heard.boxed().toList());
   }
 }

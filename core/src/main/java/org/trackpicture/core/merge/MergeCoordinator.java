@@ -170,14 +170,14 @@ public final class MergeCoordinator {
     long minStartMillis = view.getClusterTimeMillis() - AUTOMATIC_INTERVAL_MILLIS;
     Attributes first = alias.attributes();
     Attributes second = primary.attributes();
-    return first.getMerges().stream()
-            .filter(merge -> merge.aliasId().isEmpty())
-            .noneMatch(
-                merge ->
-                    merge.isSeparatedByOperator()
-                        || (merge.primaryId().equals(primary.id())
-                            && merge.startedAtMillis() > minStartMillis))
-        && (first.getShownAffiliation() == second.getShownAffiliation()
+    for (MergeState merge : first.getMerges()) {
+      boolean isRecent =
+          merge.primaryId().equals(primary.id()) && merge.startedAtMillis() > minStartMillis;
+      if (merge.aliasId().isEmpty() && (merge.isSeparatedByOperator() || isRecent)) {
+        return false;
+      }
+    }
+    return (first.getShownAffiliation() == second.getShownAffiliation()
             || first.getShownAffiliation() == Affiliation.UNKNOWN
             || second.getShownAffiliation() == Affiliation.UNKNOWN)
         && first.isExercise() == second.isExercise()

@@ -153,12 +153,9 @@ public final class MergeIndex implements PictureListener {
     boolean isMerging =
         !state.dropped() && MergedFacts.findActiveMerge(attributes.facts().explicitFacts()) != null;
     mergingVersionsById.compute(state.id(), (id, version) -> isMerging ? state.version() : null);
-    setEntry(
-        state.id(),
-        new Entry(
-            merges,
-            attributes.findPrimaryId() == null ? attributes.getMergedIds() : List.of(),
-            Objects.requireNonNullElse(address, "")));
+    List<String> aliasIds =
+        attributes.findPrimaryId() == null ? attributes.getMergedIds() : List.of();
+    setEntry(state.id(), new Entry(merges, aliasIds, Objects.requireNonNullElse(address, "")));
   }
 
   private void setEntry(String trackId, Entry entry) {

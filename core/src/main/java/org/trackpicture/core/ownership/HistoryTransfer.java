@@ -61,15 +61,12 @@ final class HistoryTransfer {
         || (sourceId != Placement.NO_POST && isUsableSource(sourceId))) {
       return;
     }
+    int localId = membership.getLocalPostId();
+    int postCount = membership.getRoster().posts().size();
     sourceId =
         membership.getPeerIds().stream()
             .filter(this::isUsableSource)
-            .min(
-                Comparator.comparingInt(
-                    peerId ->
-                        Math.floorMod(
-                            peerId - membership.getLocalPostId(),
-                            membership.getRoster().posts().size())))
+            .min(Comparator.comparingInt(peerId -> Math.floorMod(peerId - localId, postCount)))
             .orElse(Placement.NO_POST);
     if (sourceId != Placement.NO_POST) {
       messenger.sendToMember(sourceId, new Query(true));

@@ -47,13 +47,12 @@ final class ReplicaEstimator {
 
   /** Returns an index that the replica of {@code postId} has reached, or 0 if it follows no log. */
   long estimateIndex(int postId, boolean wasStandby) {
-    return samples.isEmpty() || !(wasStandby || logs.isFollower(postId))
-        ? 0
-        : findSavedIndex(
-            Math.max(
-                    samples.getLast().timeMillis(),
-                    view.getClusterTimeMillis() - TimeBase.LAG_BOUND_MILLIS)
-                - FOLLOWER_LAG_MILLIS);
+    if (samples.isEmpty() || !(wasStandby || logs.isFollower(postId))) {
+      return 0;
+    }
+    long minMillis = view.getClusterTimeMillis() - TimeBase.LAG_BOUND_MILLIS;
+    return findSavedIndex(
+        Math.max(samples.getLast().timeMillis(), minMillis) - FOLLOWER_LAG_MILLIS);
   }
 
   /** Returns an index that was saved by {@code clusterTimeMillis} of another post, or 0. */

@@ -248,22 +248,14 @@ public final class ShardLog {
   void dropExpiredTracks(Predicate<TrackState> isExpired, long clusterTimeMillis) {
     replaceTracks(
         state ->
-            state.dropped() || !isExpired.test(state)
-                ? state
-                : state.withContents(
-                    state.observation(),
-                    state.attributes().withExpiredAt(clusterTimeMillis),
-                    true));
+            state.dropped() || !isExpired.test(state) ? state : state.toExpired(clusterTimeMillis));
   }
 
-  /**
-   * Gives every track a version in the generation of {@code grant}, unless it has one. Returns
-   * whether it did.
-   */
-  boolean enterGeneration(Grant grant, ClusterSettings settings, long clusterTimeMillis) {
+  /** Gives every track a version in the generation of {@code grant}, unless it has one. */
+  void enterGeneration(Grant grant, ClusterSettings settings, long clusterTimeMillis) {
     int generation = grant.generation();
     if (Generations.getGeneration(index) >= generation) {
-      return false;
+      return;
     }
     boolean isForced = grant.reason() == Grant.Reason.FORCED_RECOVERY;
     replaceTracks(
@@ -288,6 +280,5 @@ public final class ShardLog {
     }
     index = Generations.moveToGeneration(index, generation);
     versionFloor = Generations.moveToGeneration(versionFloor, generation);
-    return true;
   }
 }

@@ -90,10 +90,7 @@ final class AnnouncementSource {
         localPost.getPeerIds().stream()
             .filter(peerId -> membership.isReachable(peerId) && membership.isDraining(peerId))
             .map(membership::getAnnouncement)
-            .filter(
-                announcement ->
-                    announcement != null
-                        && (announcement.storageSlow() || announcement.storageStalled()))
+            .filter(peer -> peer != null && (peer.storageSlow() || peer.storageStalled()))
             .count();
     return drainingCount >= Math.max(2, localPost.getPeerIds().size() / 6);
   }

@@ -96,11 +96,10 @@ public final class UnsavedFactsExchange {
     this.membership = membership;
     messenger.registerHandler(
         CompressedBatch.class,
-        (senderId, message) ->
-            receiver.accept(
-                senderId,
-                RecordCodec.decode(compressor.decompressBytes(message.bytes()), Batch.class)
-                    .entries()));
+        (senderId, message) -> {
+          byte[] bytes = compressor.decompressBytes(message.bytes());
+          receiver.accept(senderId, RecordCodec.decode(bytes, Batch.class).entries());
+        });
     messenger.subscribeToSessionResets(queuesByPeerId::remove);
   }
 

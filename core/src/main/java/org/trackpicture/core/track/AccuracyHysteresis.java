@@ -65,25 +65,18 @@ public final class AccuracyHysteresis {
     RoundingSteps heldSteps = RoundingSteps.fromAccuracy(held, precision);
     RoundingSteps steps = RoundingSteps.fromAccuracy(stated, precision);
     int latitude = report.observation().latitude();
+    boolean permitsPosition =
+        heldSteps.getLatitudeStep() <= steps.getLatitudeStep()
+            && heldSteps.getLongitudeStep(latitude, precision)
+                <= steps.getLongitudeStep(latitude, precision);
+    boolean permitsAltitude = heldSteps.getAltitudeStep() <= steps.getAltitudeStep();
+    boolean permitsSpeed = heldSteps.getSpeedStep() <= steps.getSpeedStep();
+    boolean permitsCourse = heldSteps.getCourseStep() <= steps.getCourseStep();
     return new Accuracy(
-        selectDeviation(
-            held.horizontalMetres(),
-            stated.horizontalMetres(),
-            heldSteps.getLatitudeStep() <= steps.getLatitudeStep()
-                && heldSteps.getLongitudeStep(latitude, precision)
-                    <= steps.getLongitudeStep(latitude, precision)),
-        selectDeviation(
-            held.altitudeMetres(),
-            stated.altitudeMetres(),
-            heldSteps.getAltitudeStep() <= steps.getAltitudeStep()),
-        selectDeviation(
-            held.speedMetresPerSecond(),
-            stated.speedMetresPerSecond(),
-            heldSteps.getSpeedStep() <= steps.getSpeedStep()),
-        selectDeviation(
-            held.courseDegrees(),
-            stated.courseDegrees(),
-            heldSteps.getCourseStep() <= steps.getCourseStep()));
+        selectDeviation(held.horizontalMetres(), stated.horizontalMetres(), permitsPosition),
+        selectDeviation(held.altitudeMetres(), stated.altitudeMetres(), permitsAltitude),
+        selectDeviation(held.speedMetresPerSecond(), stated.speedMetresPerSecond(), permitsSpeed),
+        selectDeviation(held.courseDegrees(), stated.courseDegrees(), permitsCourse));
   }
 
   public void removeTrack(String trackId) {

@@ -9,12 +9,7 @@ package org.trackpicture.core.track;
  *
  * <p>A coordinate never passes the reported one, so a more accurate report cannot move it back.
  */
-public final class AccuracyRounding {
-  private final Precision precision;
-
-  public AccuracyRounding(Precision precision) {
-    this.precision = precision;
-  }
+public record AccuracyRounding(Precision precision) {
 
   /** Returns {@code reported} as the successor of {@code held}. */
   public Observation roundObservation(Observation reported, Accuracy accuracy, Observation held) {

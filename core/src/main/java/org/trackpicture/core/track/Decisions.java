@@ -75,6 +75,11 @@ public record Decisions(
         dropOrigin);
   }
 
+  /** Returns these values with other origins, and without a drop. */
+  public Decisions withOrigins(Origin ofAffiliation, Origin ofLabel) {
+    return new Decisions(affiliation, ofAffiliation, label, ofLabel, Origin.NONE);
+  }
+
   public Decisions withDropOrigin(Origin origin) {
     return new Decisions(affiliation, affiliationOrigin, label, labelOrigin, origin);
   }

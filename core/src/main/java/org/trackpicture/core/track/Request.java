@@ -100,14 +100,9 @@ public sealed interface Request {
 
     public Report withTime(long timeMillis, Precision precision) {
       long time = precision.toTime(timeMillis);
-      return new Report(
-          trackId,
-          observation.withTime(time),
-          source,
-          description,
-          quality,
-          (int) (timeMillis - precision.toMillis(time)),
-          receipt);
+      int newOffsetMillis = (int) (timeMillis - precision.toMillis(time));
+      Observation dated = observation.withTime(time);
+      return new Report(trackId, dated, source, description, quality, newOffsetMillis, receipt);
     }
 
     public Report withReceipt(Receipt newReceipt) {

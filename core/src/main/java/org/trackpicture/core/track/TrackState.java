@@ -34,6 +34,11 @@ public record TrackState(
     return withContents(observation, attributes, newDropped);
   }
 
+  /** Returns the tombstone of an expiry; see {@link Lineage#expiredAtMillis}. */
+  public TrackState toExpired(long expiredAtMillis) {
+    return withContents(observation, attributes.withExpiredAt(expiredAtMillis), true);
+  }
+
   /** Returns whether this is a tombstone that no request has caused. */
   public boolean isExpired() {
     return dropped && attributes.view().isLive();

@@ -1,5 +1,7 @@
 package org.trackpicture.core.wire;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.BitSet;
 
 /**
@@ -41,15 +43,8 @@ final class SortedNumbers {
     }
     int remainderBits = reader.readByte();
     BitSet bits = BitSet.valueOf(reader.readBytes());
-    if (remainderBits > MAX_REMAINDER_BITS || count > bits.length()) {
-      throw new MalformedDataException(
-          count
-              + " numbers with remainderBits "
-              + remainderBits
-              + " in "
-              + bits.length()
-              + " bits");
-    }
+    checkLimit("remainderBits", remainderBits, MAX_REMAINDER_BITS);
+    checkLimit("count", count, bits.length());
     int[] numbers = new int[count];
     int position = 0;
     long number = 0;

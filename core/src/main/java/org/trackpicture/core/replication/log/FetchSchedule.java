@@ -34,12 +34,8 @@ final class FetchSchedule {
   }
 
   void onSearch(long maxRoundTripMillis, long nowMillis) {
-    waitRoundTrips =
-        Math.max(
-            MIN_WAIT_ROUND_TRIPS,
-            Math.min(
-                MAX_WAIT_ROUND_TRIPS,
-                waitRoundTrips * (hasDuplicate ? INCREASE_FACTOR : DECREASE_FACTOR)));
+    waitRoundTrips *= hasDuplicate ? INCREASE_FACTOR : DECREASE_FACTOR;
+    waitRoundTrips = Math.max(MIN_WAIT_ROUND_TRIPS, Math.min(MAX_WAIT_ROUND_TRIPS, waitRoundTrips));
     hasDuplicate = false;
     searchMillis = nowMillis;
     roundTripMillis = maxRoundTripMillis;

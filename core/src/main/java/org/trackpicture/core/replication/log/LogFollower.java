@@ -179,13 +179,10 @@ final class LogFollower {
           areManyLate && (areManySilent || !follower.getSources().isPathSilent()),
           nowMillis);
     }
+    long sinceMillis = nowMillis - SourceMonitor.SOURCE_TRIAL_MILLIS;
     boolean hasSilentSender =
         formatsByPeer.keySet().stream()
-            .anyMatch(
-                peerId ->
-                    links.isSilent(peerId)
-                        && nowMillis - links.getLastHeardMillis(peerId)
-                            < SourceMonitor.SOURCE_TRIAL_MILLIS);
+            .anyMatch(id -> links.isSilent(id) && links.getLastHeardMillis(id) > sinceMillis);
     if (fetchSchedule.isSearchDue(hasSilentSender, nowMillis)) {
       fetchSchedule.onSearch(getMaxRoundTripMillis(), nowMillis);
       followers.forEach(follower -> follower.fetchLateEntries(nowMillis));

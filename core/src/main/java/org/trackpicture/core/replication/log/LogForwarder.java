@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication.log;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -88,13 +89,9 @@ final class LogForwarder {
       return;
     }
     announcedCommits[shard] = commit;
-    LogMessage.Forward message =
-        new LogMessage.Forward(
-            shard,
-            commit,
-            log.getStore().getTail(commit).stream()
-                .filter(entry -> !entry.isForwarded() && entry.end().isAfter(announced))
-                .toList());
+    List<LogEntry> entries = new ArrayList<>(log.getStore().getTail(commit));
+    entries.removeIf(entry -> entry.isForwarded() || !entry.end().isAfter(announced));
+    LogMessage.Forward message = new LogMessage.Forward(shard, commit, List.copyOf(entries));
     if (!view.isRadio(localId)) {
       forwardEntries(message);
       return;

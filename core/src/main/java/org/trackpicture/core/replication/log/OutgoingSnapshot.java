@@ -73,12 +73,9 @@ final class OutgoingSnapshot {
   OutgoingSnapshot(Precision precision, Source source) {
     LogDecoder decoder = source.reader().getDecoder();
     Set<String> unchangedIds = new HashSet<>(source.unchangedIds());
-    decoderParts =
-        new SnapshotParts(
-            decoder.getStates().stream()
-                .filter(state -> !unchangedIds.contains(state.id()))
-                .toList(),
-            0);
+    List<TrackState> changedStates = new ArrayList<>(decoder.getStates());
+    changedStates.removeIf(state -> unchangedIds.contains(state.id()));
+    decoderParts = new SnapshotParts(changedStates, 0);
     otherParts = new SnapshotParts(source.otherStates(), 0);
     otherIndexBound = source.otherIndexBound();
     encoder = new TrackEncoder(precision);

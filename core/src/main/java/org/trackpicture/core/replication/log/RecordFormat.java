@@ -103,12 +103,8 @@ final class RecordFormat {
 
   void writeNotice(
       int shard, int standbyIndex, LogPosition position, long asOfMillis, ByteWriter writer) {
-    writePosition(
-        IS_NOTICE | (standbyIndex == 0 ? 0 : IS_OF_SECOND_STANDBY),
-        shard,
-        position,
-        asOfMillis,
-        writer);
+    int flags = IS_NOTICE | (standbyIndex == 0 ? 0 : IS_OF_SECOND_STANDBY);
+    writePosition(flags, shard, position, asOfMillis, writer);
   }
 
   private void writePosition(
