@@ -69,6 +69,11 @@ public interface ClusterView {
     return false;
   }
 
+  /** Returns whether {@code postId} has announced that its picture is several seconds old. */
+  default boolean isBehind(int postId) {
+    return false;
+  }
+
   /** Returns whether the link of {@code postId} is fast in the roster, but slow at present. */
   default boolean isDegraded(int postId) {
     return isRadio(postId) && !Announcements.isRadioRate(getRoster().getPost(postId).linkKbps());

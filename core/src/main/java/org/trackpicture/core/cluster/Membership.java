@@ -166,6 +166,12 @@ public final class Membership implements ClusterView {
     return announcement != null && announcement.measurements().takesStreams();
   }
 
+  @Override
+  public boolean isBehind(int postId) {
+    Announcement announcement = getAnnouncement(postId);
+    return announcement != null && announcement.lagMillis() > 0;
+  }
+
   public boolean isDraining(int postId) {
     Announcement announcement = getAnnouncement(postId);
     return announcement != null && announcement.draining();

@@ -355,8 +355,7 @@ public final class PlacementPlanner {
   }
 
   private boolean isBehind(int postId) {
-    Announcement announcement = announcements.getAnnouncement(postId);
-    return announcement != null && announcement.lagMillis() > 0 && !membership.isRadio(postId);
+    return membership.isBehind(postId) && !membership.isRadio(postId);
   }
 
   /** The cause is then at their sources, which only a move to one of those posts can relieve. */

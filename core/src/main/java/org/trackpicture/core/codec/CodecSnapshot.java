@@ -19,11 +19,6 @@ public final class CodecSnapshot {
   private static final int SLOTS_PER_PART = 256;
   private static final int MODEL_BYTES_PER_PART = 16 * 1024;
 
-  /**
-   * The predictors of more slots would take over 10 MB, so the stream learns them again instead.
-   */
-  private static final int MAX_PREDICTOR_SLOT_COUNT = 150_000;
-
   /** Builds a decoder from all parts, in their order. */
   public static final class Reader {
     private final TrackStream stream;
@@ -69,9 +64,6 @@ public final class CodecSnapshot {
   CodecSnapshot(TrackStream stream) {
     precision = stream.precision;
     dictionary = stream.dictionary.createCopy();
-    if (dictionary.getSlotCount() > MAX_PREDICTOR_SLOT_COUNT) {
-      stream.resetModels();
-    }
     models = stream.writeModels(new ByteWriter()).toByteArray();
   }
 

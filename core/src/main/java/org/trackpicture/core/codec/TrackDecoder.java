@@ -101,6 +101,11 @@ public final class TrackDecoder {
         .collect(Collectors.toSet());
   }
 
+  /** See {@link TrackEncoder#createSnapshot}. */
+  public CodecSnapshot createSnapshot() {
+    return new CodecSnapshot(stream);
+  }
+
   /** Returns an encoder that continues after the decoded frames. This decoder becomes unusable. */
   public TrackEncoder convertToEncoder() {
     failed = true;

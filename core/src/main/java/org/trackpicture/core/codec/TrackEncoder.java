@@ -18,6 +18,9 @@ public final class TrackEncoder {
   /** The order in which the ids of new tracks take the fewest bits. */
   public static final Comparator<String> ID_ORDER = FramePlan.ID_ORDER;
 
+  /** The predictors of more slots would take over 10 MB of a snapshot. */
+  private static final int MAX_PREDICTOR_SLOT_COUNT = 150_000;
+
   private final TrackStream stream;
   private StreamState.Model model;
   private int group;
@@ -146,6 +149,14 @@ public final class TrackEncoder {
 
   /** Returns a copy of the present state, from which another post can decode the later frames. */
   public CodecSnapshot createSnapshot() {
+    if (resetsModelsForSnapshot()) {
+      stream.resetModels();
+    }
     return new CodecSnapshot(stream);
+  }
+
+  /** Returns whether the stream would rather learn its models again than copy them. */
+  public boolean resetsModelsForSnapshot() {
+    return getSlotCount() > MAX_PREDICTOR_SLOT_COUNT;
   }
 }

@@ -138,12 +138,16 @@ final class Router {
       return view.getRelayId(localId);
     }
     int relayId = view.getRelayId(grant.owner().postId());
-    if (relayId != grant.standby().postId() || relayId == localId || !isAlive(grant.owner())) {
+    if (relayId < 0 || relayId == localId || !isAlive(grant.owner())) {
       return -1;
     }
     int delayMillis = view.getLinkDelayMillis(relayId);
     // A request and its result each cross the link of the relay twice.
-    return delayMillis >= 0 && 4L * delayMillis < MIN_DETOUR_ROUND_TRIP_MILLIS ? relayId : -1;
+    boolean isNear =
+        relayId == grant.standby().postId()
+            && delayMillis >= 0
+            && 4L * delayMillis < MIN_DETOUR_ROUND_TRIP_MILLIS;
+    return isNear || view.isBehind(grant.owner().postId()) ? relayId : -1;
   }
 
   /** A lost direct copy turns a refusal into an unknown result, and refusals tend to repeat. */

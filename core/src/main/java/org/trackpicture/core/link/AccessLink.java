@@ -222,9 +222,15 @@ final class AccessLink {
   /** Offers what an overdue relay was using to the other peers, among which is its backup. */
   void releaseOverdueShares(long activeMillis) {
     for (Peer peer : isSlow() ? peers : List.<Peer>of()) {
-      if (peer.detector.isOverdue(activeMillis) && peer.share.releaseUsage()) {
-        divideDownlink();
+      if (peer.detector.isOverdue(activeMillis)) {
+        releaseShare(peer);
       }
+    }
+  }
+
+  void releaseShare(Peer peer) {
+    if (peer.share.releaseUsage()) {
+      divideDownlink();
     }
   }
 

@@ -385,6 +385,12 @@ public final class LinkLayer implements Links {
   }
 
   @Override
+  public void releaseShare(int peerId) {
+    Peer peer = findLink(peerId).peer;
+    peer.getAccessLink().releaseShare(peer);
+  }
+
+  @Override
   public boolean isHeard(int peerId) {
     readClock();
     return findLink(peerId).peer.detector.isHeard(activeMillis);

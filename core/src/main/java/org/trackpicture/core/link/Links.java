@@ -89,6 +89,9 @@ public interface Links {
    */
   default void setLazy(int peerId, boolean isLazy) {}
 
+  /** Offers the other peers the part of the downlink that {@code peerId} has stopped using. */
+  default void releaseShare(int peerId) {}
+
   /** Returns whether {@code peerId} was heard within its adaptive timeout. */
   boolean isHeard(int peerId);
 

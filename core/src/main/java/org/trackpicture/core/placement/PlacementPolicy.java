@@ -181,7 +181,8 @@ public final class PlacementPolicy {
       sortShards(shard -> getShard(shard).homeId() == NO_POST ? 1 : 0).forEach(this::placeOwner);
       IntStream.of(availableIds).filter(id -> posts.get(id).radio()).forEach(this::placeRelay);
       int[] backupCounts = new int[posts.size()];
-      IntStream.of(availableIds).forEach(id -> placeBackup(id, backupCounts));
+      IntStream.of(availableIds).forEach(id -> placeBackup(id, 1, backupCounts));
+      IntStream.of(availableIds).forEach(id -> placeBackup(id, 2, backupCounts));
       // Only the roles of earlier shards count towards a fast post's limits, so these displace
       // later ones.
       LoadModel placedLoad = new LoadModel(state);
@@ -230,16 +231,17 @@ public final class PlacementPolicy {
   /**
    * A backup receives the radio's whole stream, so it has a relay's price. Each choice shifts the
    * later ones, so small differences of delay and load, on which the radios can disagree, do not
-   * count.
+   * count. The second backup seldom relays, but sends the state for each new mirror, so it goes to
+   * a distant post, which has few roles, even if that is not preferred.
    */
-  private void placeBackup(int radioId, int[] backupCounts) {
+  private void placeBackup(int radioId, int rank, int[] backupCounts) {
     List<Integer> ranking = new ArrayList<>(relayRankings.getOrDefault(radioId, List.of()));
-    if (ranking.size() < 2) {
+    if (ranking.size() <= rank) {
       return;
     }
     Integer backupId =
         ranking.stream()
-            .skip(1)
+            .skip(rank)
             // Among relays each radio starts after its own, so that none is left with only that.
             .sorted(
                 Comparator.comparingInt(
@@ -251,16 +253,22 @@ public final class PlacementPolicy {
                 id ->
                     new Choice(
                         id,
-                        rateRelay(radioId, id, true).violations(),
-                        2 * DISPLACEMENT_PRICE_MILLIS * getDelayClass(id)
+                        rateRelay(radioId, id, true).violations()
+                            - Violation.NOT_PREFERRED.weighIf(
+                                rank > 1 && !isPreferred(radioId, id)),
+                        2
+                                * DISPLACEMENT_PRICE_MILLIS
+                                * (rank == 1
+                                    ? getDelayClass(id)
+                                    : -Integer.signum(getDelayClass(id)))
                             + RELAYED_RADIO_PRICE_MILLIS
-                                * (load.getRelayedRadioCount(id) + backupCounts[id])))
+                                * (rank * load.getRelayedRadioCount(id) + backupCounts[id])))
             .min(Choice.ORDER)
             .orElseThrow()
             .postId();
     backupCounts[backupId]++;
     ranking.remove(backupId);
-    ranking.add(1, backupId);
+    ranking.add(rank == 1 ? 1 : ranking.size(), backupId);
     relayRankings.put(radioId, List.copyOf(ranking));
   }
 

@@ -9,7 +9,8 @@ import java.util.Map;
  * @param ownerIds by shard
  * @param standbyIds by shard
  * @param secondStandbyIds by shard; {@link #NO_POST} for a shard with one standby
- * @param relayRankings by radio, the available fast posts: its relay, then its backups
+ * @param relayRankings by radio, the available fast posts: its relay, then its first backup, and
+ *     last its seconds
  */
 public record Plan(
     List<Integer> ownerIds,

@@ -335,9 +335,9 @@ public final class Dissemination {
     return streams.getRelayId();
   }
 
-  /** Returns the post that mirrors the stream of this post's relay, or -1. */
-  public int getBackupId() {
-    return streams.getBackupId();
+  /** Returns the first and the second backup of this post's relay; each can be -1. */
+  public List<Integer> getBackupIds() {
+    return streams.getBackupIds();
   }
 
   /** Returns this post's relay, its probable successor if it is unusable, or -1. */

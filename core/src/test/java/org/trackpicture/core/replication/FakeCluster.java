@@ -178,11 +178,10 @@ public final class FakeCluster implements Clock {
     installShard(shard);
   }
 
-  /** Moves all shards to two posts that are neither the relay of {@code radio} nor its backup. */
+  /** Moves all shards to two posts that are neither the relay of {@code radio} nor a backup. */
   public void separatePairFromRelays(FakePost radio) {
     runFor(1_000);
-    List<Integer> relayIds =
-        List.of(radio.dissemination.getRelayId(), radio.dissemination.getBackupId());
+    List<Integer> relayIds = radio.getRelayAndBackupIds();
     List<FakePost> others = posts.stream().filter(post -> !relayIds.contains(post.id)).toList();
     shards.forEach(shard -> assignPair(shard.shard, others.get(0).id, others.get(1).id));
   }

@@ -202,6 +202,11 @@ public final class FakePost implements ClusterView, PictureListener {
     return cluster.getPost(postId).dissemination.getRelayId();
   }
 
+  public List<Integer> getRelayAndBackupIds() {
+    List<Integer> backupIds = dissemination.getBackupIds();
+    return List.of(dissemination.getRelayId(), backupIds.get(0), backupIds.get(1));
+  }
+
   @Override
   public List<Integer> getRelayRanking() {
     List<Candidate> candidates =

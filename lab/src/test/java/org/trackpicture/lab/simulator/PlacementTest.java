@@ -70,8 +70,8 @@ class PlacementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 2.0", "2, 2.5"})
-  void radiosGetDifferentBackupsInAColdStart(int standbyCount, double maxRatio) {
+  @ValueSource(ints = {1, 2})
+  void radiosGetDifferentBackupsInAColdStart(int standbyCount) {
     List<LinkClass> links = new ArrayList<>(Collections.nCopies(16, SATELLITE));
     links.addAll(Collections.nCopies(8, RADIO));
     LoadedCluster loaded =
@@ -79,17 +79,17 @@ class PlacementTest {
 
     loaded.runForMillis(6_000);
 
-    List<Long> byteCounts =
+    List<Long> mirrorCounts =
         loaded.cluster.getMachines().subList(0, 16).stream()
             .map(
                 machine ->
                     LoadedCluster.getStatus(machine)
                         .counters()
-                        .getOrDefault("link_received_picture_bytes", 0L))
+                        .getOrDefault("picture_mirrors_started", 0L))
             .toList();
-    // Each mirrored stream adds 60 to 100% to the bytes of the logs.
-    assertThat((double) Collections.max(byteCounts) / Collections.min(byteCounts))
-        .isBetween(1.3, maxRatio);
+    // The eight posts that are no relay share the sixteen mirrors.
+    assertThat(mirrorCounts).allMatch(count -> count <= 2);
+    assertThat(mirrorCounts.stream().mapToLong(count -> count).sum()).isEqualTo(16);
   }
 
   @Test

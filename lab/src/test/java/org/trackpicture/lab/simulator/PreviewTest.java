@@ -46,6 +46,9 @@ class PreviewTest {
     radio = loaded.cluster.getMachine(FAST_POST_COUNT);
     loaded.cluster.invariants.add(new ShownAtAFastPostFirst());
     loaded.runForMillis(19_000);
+    // Only a stream that has finished its first load takes previews.
+    loaded.cluster.scheduler.runUntil(
+        () -> LoadedCluster.getStatus(radio).picture().lagMillis() < 1_500, 500, 30_000);
     long frameCount = getCount(radio, "picture_previews_received");
     loaded.runForMillis(1_000);
     relay = LoadedClusters.getRelay(loaded, radio);

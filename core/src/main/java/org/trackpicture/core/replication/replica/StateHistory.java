@@ -31,7 +31,7 @@ public final class StateHistory {
   /** Limits the records to 64 MiB. */
   private static final int MAX_PAGE_COUNT = 16_384;
 
-  /** Enough for the new epochs after a takeover. They take about 5 MiB. */
+  /** More of them, as in a series of takeovers, shorten the retention. They take about 5 MiB. */
   public static final int MAX_IRREGULAR_STATE_COUNT = 1 << 16;
 
   /** Covers the retention at a log's highest rate of entries. */
@@ -108,15 +108,9 @@ public final class StateHistory {
 
   /** Records that {@code entry} went from {@code previous} to {@code state}. */
   public void addStep(ReplicaEntry entry, TrackState previous, TrackState state, long nowMillis) {
-    if (nextRecord % PAGE_BYTES == 0 || irregularStateCount == MAX_IRREGULAR_STATE_COUNT) {
-      discardOldPages(nowMillis);
-    }
     boolean isMove = state.isMoveFrom(previous);
-    if (!isMove && irregularStateCount == MAX_IRREGULAR_STATE_COUNT) {
-      entry.lastHistoryRecord = NO_RECORD;
-      return;
-    }
     if (nextRecord % PAGE_BYTES == 0) {
+      discardOldPages(nowMillis);
       pages[getPageIndex(nextRecord)] = sparePage == null ? new Page() : sparePage;
       sparePage = null;
     }
@@ -141,6 +135,7 @@ public final class StateHistory {
   private void discardOldPages(long nowMillis) {
     while (firstRecord + PAGE_BYTES <= nextRecord
         && (nextRecord - firstRecord == (long) MAX_PAGE_COUNT * PAGE_BYTES
+            || irregularStateCount > MAX_IRREGULAR_STATE_COUNT
             || getPage(firstRecord).lastWriteMillis < nowMillis - RETENTION_MILLIS)) {
       Page page = getPage(firstRecord);
       irregularStateCount -= page.irregularStates.size();

@@ -1,31 +1,29 @@
 package org.trackpicture.core.replication.stream;
 
+import static org.trackpicture.core.replication.stream.HandshakeMessage.getStreamId;
+
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.replica.Replica;
 
 /**
- * A radio's end of the mirror of one epoch of its relay's stream. It names the backup to the relay,
- * and asks the backup to continue the stream.
+ * A radio's end of the mirrors of its relay's stream. It names the backups to the relay, and asks
+ * one of them to continue the stream.
  */
 final class BackupRequester {
-  private enum State {
-    /** The relay must be told to start a mirror. */
-    MISSING,
-    /** The relay sends its codec state. */
-    COPYING,
-    READY,
-    /** The backup has been asked to continue the stream. */
-    RESUMING
-  }
-
-  final InboundStream stream;
+  private static final List<Integer> NO_BACKUPS = List.of(SourceSelector.NONE, SourceSelector.NONE);
 
   private final Links links;
   private final Replica replica;
-  private State state = State.MISSING;
-  private int backupId = SourceSelector.NONE;
+  private final Set<Integer> readyIds = new HashSet<>();
+  private final Set<Integer> askedIds = new HashSet<>();
+  private InboundStream stream;
+  private boolean isClosing;
+  private List<Integer> namedIds = NO_BACKUPS;
 
   BackupRequester(Links links, Replica replica, InboundStream stream) {
     this.links = links;
@@ -33,32 +31,70 @@ final class BackupRequester {
     this.stream = stream;
   }
 
-  /** Returns whether {@code postId} has reported that it mirrors the stream. */
-  boolean isMirroredAt(int postId) {
-    return postId == backupId && (state == State.READY || state == State.RESUMING);
+  InboundStream getStream() {
+    return stream;
   }
 
-  /** Runs while the stream is open. The backup continues it only if it misses the relay too. */
-  void runDueTasks(int selectedId) {
-    boolean isRelayOverdue = links.isOverdueEitherWay(stream.sourceId);
-    if (selectedId == SourceSelector.NONE) {
-      state = State.MISSING;
-    } else if (selectedId != backupId || state == State.MISSING) {
-      backupId = selectedId;
-      state = State.COPYING;
-      links.sendMessage(stream.sourceId, new HandshakeMessage.SetBackup(backupId));
-    } else if (state == State.READY && isRelayOverdue) {
-      // A relay often fails between sending a record and its copy, which would cost a round trip.
-      List<byte[]> lastRecords =
-          stream.history.findRecordsAfter(stream.history.getRecordCount() - 1);
-      requestResumption(lastRecords == null ? List.of() : lastRecords);
-    } else if (state == State.RESUMING && !isRelayOverdue) {
-      state = State.READY;
+  /** The other backup keeps its mirror, and can continue even before the new relay invites it. */
+  void onResumed(InboundStream resumed) {
+    stream = resumed;
+    isClosing = false;
+    readyIds.remove(resumed.sourceId);
+    askedIds.clear();
+    namedIds = NO_BACKUPS;
+  }
+
+  /** Returns whether {@code postId} has reported that it mirrors the stream. */
+  boolean isMirroredAt(int postId) {
+    return readyIds.contains(postId) && stream.state != InboundStream.State.FAILED;
+  }
+
+  /**
+   * Runs while the stream is open. A backup continues it only if it misses the relay too. If {@code
+   * isLeavingRelay}, the relay ends it first, so that the link carries no record in vain.
+   */
+  void runDueTasks(List<Integer> backupIds, boolean isLeavingRelay) {
+    if (isLeavingRelay && !isClosing) {
+      isClosing = true;
+      links.sendMessage(stream.sourceId, new HandshakeMessage.Close());
+    }
+    if (!backupIds.equals(namedIds)) {
+      namedIds = backupIds;
+      readyIds.retainAll(backupIds);
+      links.sendMessage(
+          stream.sourceId, new HandshakeMessage.SetBackups(backupIds.get(0), backupIds.get(1)));
+    }
+    if (links.isOverdueEitherWay(stream.sourceId)) {
+      backupIds.stream()
+          .filter(postId -> readyIds.contains(postId) && !links.isSilent(postId))
+          .findFirst()
+          .ifPresent(this::askOnce);
+    } else {
+      askedIds.clear();
     }
   }
 
-  void requestResumption(List<byte[]> lastRecords) {
-    state = State.RESUMING;
+  /** Ignores the relay from now on, so that {@code backupId} can continue at once. */
+  void fenceRelay(int backupId) {
+    if (stream.state == InboundStream.State.OPEN) {
+      stream.state = InboundStream.State.FENCED;
+      askedIds.clear();
+    }
+    askOnce(backupId);
+  }
+
+  /**
+   * A relay often fails between sending its last records and their copies, which would cost a round
+   * trip.
+   */
+  private void askOnce(int backupId) {
+    if (askedIds.add(backupId)) {
+      List<byte[]> last = stream.history.findBytesAfter(stream.history.getEnd().recordCount() - 2);
+      requestResumption(backupId, Objects.requireNonNullElse(last, List.of()));
+    }
+  }
+
+  private void requestResumption(int backupId, List<byte[]> lastRecords) {
     List<Long> watermarks =
         IntStream.range(0, replica.getShardCount())
             .mapToObj(shard -> replica.getShard(shard).getWatermark())
@@ -68,31 +104,33 @@ final class BackupRequester {
         new HandshakeMessage.Resume(
             stream.epoch,
             stream.state == InboundStream.State.FENCED,
-            stream.history.getRecordCount(),
+            stream.history.getEnd(),
             lastRecords,
             watermarks));
   }
 
   void onStatus(int peerId, HandshakeMessage.MirrorStatus status) {
-    if (peerId != backupId || status.epoch() != stream.epoch) {
+    if (getStreamId(status.epoch()) != getStreamId(stream.epoch)) {
       return;
     }
-    if (status.recordCount() == HandshakeMessage.MirrorStatus.NO_MIRROR) {
-      state = State.MISSING;
-    } else if (state == State.COPYING) {
-      state = State.READY;
-    } else if (state == State.RESUMING) {
-      List<byte[]> missing = stream.history.findRecordsAfter(status.recordCount());
+    if (status.end() == null) {
+      onMirrorLost(peerId);
+    } else if (askedIds.contains(peerId)) {
+      long count = Math.min(status.end().recordCount(), stream.history.getEnd().recordCount());
+      List<byte[]> missing = stream.history.findBytesAfter(count);
       if (missing == null) {
-        state = State.MISSING;
+        onMirrorLost(peerId);
       } else {
-        requestResumption(missing);
+        requestResumption(peerId, missing);
       }
+    } else if (namedIds.contains(peerId)) {
+      readyIds.add(peerId);
     }
   }
 
   /** Records that {@code postId} may have lost its mirror, or this post's request. */
   void onMirrorLost(int postId) {
-    state = postId == backupId ? State.MISSING : state;
+    readyIds.remove(postId);
+    askedIds.remove(postId);
   }
 }

@@ -43,7 +43,7 @@ public final class CompactedStreams implements Previews.Listener {
     subscriber =
         new Subscriber(clock, random, counters, settings, links, view, sourceMonitor, replica);
     mirrors =
-        new Mirrors(clock, settings, replica, links, view, sourceMonitor, publisher::resumeStream);
+        new Mirrors(clock, counters, settings, replica, links, view, sourceMonitor, publisher);
     bursts = new BurstDetector(settings.precision());
   }
 
@@ -63,6 +63,8 @@ public final class CompactedStreams implements Previews.Listener {
       mirrors.onResume(peerId, resume);
     } else if (message instanceof HandshakeMessage.Started started) {
       subscriber.onStarted(peerId, started);
+    } else if (message instanceof HandshakeMessage.Closed closed) {
+      subscriber.onClosed(peerId, closed.epoch());
     } else if (message instanceof HandshakeMessage.MirrorStatus status) {
       subscriber.onMirrorStatus(peerId, status);
     } else {
@@ -108,6 +110,7 @@ public final class CompactedStreams implements Previews.Listener {
 
   public void onSessionReset(int peerId) {
     publisher.onSessionReset(peerId);
+    mirrors.onSessionReset(peerId);
     subscriber.onSessionReset(peerId);
   }
 
@@ -123,6 +126,7 @@ public final class CompactedStreams implements Previews.Listener {
 
   public void sendDueFrames(long nowMillis) {
     publisher.runDueTasks(nowMillis);
+    mirrors.sendDueParts(nowMillis);
   }
 
   public void setWatchedFilters(List<TrackFilter> filters) {
@@ -137,7 +141,7 @@ public final class CompactedStreams implements Previews.Listener {
     return subscriber.getRelaySelector().predictRelayId();
   }
 
-  public int getBackupId() {
-    return subscriber.getRelaySelector().getBackupId();
+  public List<Integer> getBackupIds() {
+    return subscriber.getRelaySelector().getBackupIds();
   }
 }

@@ -76,8 +76,7 @@ final class InboundStream {
    * records.
    */
   @Nullable InboundStream tryResume(int backupId, HandshakeMessage.Started started) {
-    List<byte[]> missing =
-        history.selectMissingRecords(started.recordCount(), started.lastRecords());
+    List<byte[]> missing = history.selectMissingRecords(started.start(), started.lastRecords());
     if (started.epoch() != epoch + 1 || state == State.FAILED || missing == null) {
       return null;
     }
@@ -89,7 +88,9 @@ final class InboundStream {
     next.lastRequestId = lastRequestId;
     List<Integer> unrequestedShards = applier.changeSource();
     links.sendMessage(
-        backupId, new StreamMessage.HeldShards(selectShards(applier::hasHeldUpdates)));
+        backupId,
+        new StreamMessage.HeldShards(
+            selectShards(applier::hasHeldUpdates), applier.findOldestHeldTime()));
     if (!unrequestedShards.isEmpty()) {
       links.sendMessage(backupId, new StreamMessage.Unsubscribe(unrequestedShards));
     }
@@ -184,23 +185,28 @@ final class InboundStream {
     state = State.FAILED;
     if (FrameFormat.isFrame(bytes)) {
       applier.onFrame(bytes, filters.isApplied());
-      history.addRecord(bytes);
+      addRecord(bytes);
     } else {
       applyMessage(StreamMessage.readMessage(bytes, replica.getShardCount()), bytes);
     }
     state = previousState;
   }
 
+  private void addRecord(byte[] bytes) {
+    history.addRecord(StreamRecord.fromBytes(bytes));
+    history.removeOldRecords(RecordHistory.USUAL_BYTE_COUNT);
+  }
+
   private void applyMessage(StreamMessage message, byte[] bytes) {
     if (message instanceof StreamMessage.Begin begin) {
       applier.onBegin(begin);
-      history.addRecord(bytes);
+      addRecord(bytes);
     } else if (message instanceof StreamMessage.FreeSlots free) {
       applier.onFreeSlots(free.slots());
-      history.addRecord(bytes);
+      addRecord(bytes);
     } else if (message instanceof InventoryMessage.Seed seed) {
       applier.onSeed(seed.shard(), inventories.takeSeedStates());
-      history.addSeed();
+      addRecord(bytes);
     } else if (message instanceof InventoryMessage.Match match) {
       inventories.onMatch(match, filters.getListedFilters());
     } else if (message instanceof InventoryMessage.Mismatch mismatch) {

@@ -9,46 +9,55 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.codec.CodecSnapshot;
 import org.trackpicture.core.codec.TrackDecoder;
 import org.trackpicture.core.replication.replica.Replica;
-import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
- * A backup's copy of the stream from a relay to a radio. It decodes every record, so it has the
+ * A backup's copy of the stream from a relay to a radio. It decodes the records, so it has the
  * relay's codec state and can continue the stream.
  */
 final class Mirror {
-  final int relayId;
-  final int subscriberId;
-  final long epoch;
-  final RecordHistory history;
+  /**
+   * The first backup can continue the stream without the relay's last records, so the second leaves
+   * this many undecoded. They are 2 s of a busy radio.
+   */
+  private static final int REMOVABLE_RECORD_COUNT = 48;
 
   /** For each seeded shard, the tracks that the subscriber held outside the dictionary. */
-  final Map<Integer, IdSet> unseededIdsByShard;
+  final Map<Integer, IdSet> unseededIdsByShard = new TreeMap<>();
 
   final Map<Integer, Frame.Cursor> cursors = new TreeMap<>();
   List<TrackFilter> filters = List.of();
+  RecordHistory history = new RecordHistory(RecordHistory.Position.START);
+  int relayId;
 
-  /** When the relay last sent a message, or the subscriber was last unreachable. */
+  /** The latest one, which is from {@link #relayId}. */
+  MirrorMessage.Invite invite;
+
+  /** Whether the subscriber has been told of this mirror. */
+  boolean isAnnounced;
+
+  /** When the relay or the donor last sent data, or the subscriber was last unreachable. */
   long lastNeededMillis;
 
-  private final Precision precision;
-  private final int shardCount;
-  private final FrameFormat format;
-  private final CodecSnapshot.Reader snapshotReader;
-  private @Nullable TrackDecoder decoder;
+  /** The subscriber's request that waits until this post misses the relay too, and its expiry. */
+  HandshakeMessage.@Nullable Resume waitingResume;
 
-  Mirror(ClusterSettings settings, Replica replica, int relayId, MirrorMessage.Start start) {
+  long resumeExpiryMillis;
+
+  private final ClusterSettings settings;
+  private final Replica replica;
+  private final FrameFormat format;
+  private CodecSnapshot.@Nullable Reader snapshotReader;
+  private @Nullable TrackDecoder decoder;
+  private long decodedCount;
+
+  Mirror(ClusterSettings settings, Replica replica, int relayId, MirrorMessage.Invite invite) {
+    this.settings = settings;
+    this.replica = replica;
     this.relayId = relayId;
-    subscriberId = start.subscriberId();
-    epoch = start.epoch();
-    history = new RecordHistory(start.recordCount());
-    unseededIdsByShard = new TreeMap<>(start.unseededIdsByShard());
-    precision = settings.precision();
-    shardCount = settings.getShardCount();
-    format = new FrameFormat(shardCount);
-    snapshotReader =
-        new CodecSnapshot.Reader(precision, settings.shardMap(), replica::deduplicateState);
+    this.invite = invite;
+    format = new FrameFormat(settings.getShardCount());
   }
 
   boolean isReady() {
@@ -58,50 +67,77 @@ final class Mirror {
   TrackDecoder getDecoder() {
     if (decoder == null) {
       throw new MalformedDataException(
-          "post " + relayId + " sent a record before the end of its codec snapshot");
+          "post " + relayId + " sent a record before the end of the codec snapshot");
     }
     return decoder;
   }
 
-  void applyMessage(MirrorMessage message) {
-    if (message instanceof MirrorMessage.Part part) {
-      decoder = snapshotReader.addPart(part.bytes());
-    } else if (message instanceof MirrorMessage.Copy copy) {
-      applyRecord(copy.record());
-      if (copy.cursor() != null) {
-        cursors.put(copy.cursor().groupIndex(), copy.cursor());
-      }
-    } else if (message instanceof MirrorMessage.Seed seed) {
-      new TrackDecoder(precision)
-          .decodeFrame(seed.encodedStates())
-          .forEach(getDecoder()::seedTrack);
-      unseededIdsByShard.put(seed.shard(), seed.unseededIds());
-      history.addSeed();
-    } else if (message instanceof MirrorMessage.Filters watched) {
-      filters = watched.filters();
+  void startSnapshot(MirrorMessage.Start start) {
+    history = new RecordHistory(start.position());
+    decodedCount = start.position().recordCount();
+    unseededIdsByShard.clear();
+    unseededIdsByShard.putAll(start.unseededIdsByShard());
+    snapshotReader =
+        new CodecSnapshot.Reader(
+            settings.precision(), settings.shardMap(), replica::deduplicateState);
+  }
+
+  /** A part before the start answers an earlier request. */
+  void addPart(byte[] part) {
+    decoder = snapshotReader == null ? null : snapshotReader.addPart(part);
+  }
+
+  MirrorDonation createDonation(int backupId, long epoch) {
+    RecordHistory.Position position = Objects.requireNonNull(history.findPosition(decodedCount));
+    return new MirrorDonation(
+        backupId,
+        new MirrorMessage.Start(epoch, position, unseededIdsByShard),
+        getDecoder().createSnapshot());
+  }
+
+  void addRecord(StreamRecord record) {
+    history.addRecord(record);
+    decodeRecords(invite.isFirstBackup() || record.isSeed() ? 0 : REMOVABLE_RECORD_COUNT);
+    int undecodedBytes =
+        history.getRecordsAfter(decodedCount).stream().mapToInt(StreamRecord::getByteCount).sum();
+    history.removeOldRecords(Math.max(undecodedBytes, RecordHistory.USUAL_BYTE_COUNT));
+  }
+
+  /** Removes the undecoded records after the first {@code count}. Returns whether it had any. */
+  boolean removeRecordsAfter(long count) {
+    long previousCount = history.getEnd().recordCount();
+    history.removeRecordsAfter(Math.max(count, decodedCount));
+    return history.getEnd().recordCount() < previousCount;
+  }
+
+  /** Decodes all but the last {@code keptCount} records. */
+  void decodeRecords(int keptCount) {
+    while (decodedCount < history.getEnd().recordCount() - keptCount) {
+      decodeRecord(history.getRecordsAfter(decodedCount++).get(0));
     }
   }
 
-  /** Applies a record in the form in which the subscriber gets it. */
-  void applyRecord(byte[] record) {
-    history.addRecord(record);
-    if (FrameFormat.isFrame(record)) {
-      format.readFrame(record).decodeStates(getDecoder(), (slot, state) -> {});
+  private void decodeRecord(StreamRecord record) {
+    if (record.cursor() != null) {
+      cursors.put(record.cursor().groupIndex(), record.cursor());
+    }
+    if (FrameFormat.isFrame(record.bytes())) {
+      format.readFrame(record.bytes()).decodeStates(getDecoder(), (slot, state) -> {});
       return;
     }
-    StreamMessage message = StreamMessage.readMessage(record, shardCount);
+    StreamMessage message = StreamMessage.readMessage(record.bytes(), settings.getShardCount());
     if (message instanceof StreamMessage.Begin begin) {
       getDecoder().freeShards(begin.shards());
       begin.shards().forEach(unseededIdsByShard::remove);
     } else if (message instanceof StreamMessage.FreeSlots free) {
       getDecoder().freeSlots(free.slots());
+    } else if (message instanceof InventoryMessage.Seed seed && record.seed() != null) {
+      new TrackDecoder(settings.precision())
+          .decodeFrame(record.seed().encodedStates())
+          .forEach(getDecoder()::seedTrack);
+      unseededIdsByShard.put(seed.shard(), record.seed().unseededIds());
+    } else {
+      throw new MalformedDataException("post " + relayId + " sent " + message + " as a record");
     }
-  }
-
-  HandshakeMessage.Started createAnswer(HandshakeMessage.Resume resume) {
-    return new HandshakeMessage.Started(
-        epoch + 1,
-        history.getRecordCount(),
-        Objects.requireNonNull(history.findRecordsAfter(resume.recordCount())));
   }
 }

@@ -6,15 +6,28 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.TrackFilter;
 
-/** A message from a relay to the backup of its stream to {@link #subscriberId}. */
+/**
+ * A message between a relay and the backups of its stream. A backup without a mirror first fetches
+ * the codec's state from a <i>donor</i>, which is the other backup or the relay.
+ */
 @SuppressWarnings("ArrayRecordComponent")
 interface MirrorMessage extends StreamMessage {
 
-  int subscriberId();
+  /** See {@link HandshakeMessage.Open}. */
+  long epoch();
 
-  /** Starts a mirror after {@code recordCount} records, with the shards that are seeded by then. */
-  record Start(
-      int subscriberId, long epoch, long recordCount, Map<Integer, IdSet> unseededIdsByShard)
+  /**
+   * Repeated by the relay until the backup attaches.
+   *
+   * @param startCount the number of records before {@code epoch}
+   */
+  record Invite(long epoch, int subscriberId, long startCount, int donorId, boolean isFirstBackup)
+      implements MirrorMessage {}
+
+  record Fetch(long epoch) implements MirrorMessage {}
+
+  /** The donor's state is that at {@code position}, with the shards that are seeded by then. */
+  record Start(long epoch, RecordHistory.Position position, Map<Integer, IdSet> unseededIdsByShard)
       implements MirrorMessage {
     @Override
     public Collection<Integer> shards() {
@@ -22,19 +35,19 @@ interface MirrorMessage extends StreamMessage {
     }
   }
 
-  /** A part of the codec's state at the start. */
-  record Part(int subscriberId, byte[] bytes) implements MirrorMessage {}
+  /** A part of the donor's state. */
+  record Part(long epoch, byte[] bytes) implements MirrorMessage {}
 
-  /** The next record, as the subscriber gets it. */
-  record Copy(int subscriberId, Frame.@Nullable Cursor cursor, byte[] record)
-      implements MirrorMessage {}
+  /** Asks for the records after {@code position}, or for no more if that is null. */
+  record Attach(long epoch, RecordHistory.@Nullable Position position) implements MirrorMessage {}
 
-  /** The next record is a seed of these states. */
-  record Seed(int subscriberId, int shard, IdSet unseededIds, byte[] encodedStates)
-      implements MirrorMessage, OfShard {}
+  /** The relay's records do not continue the mirror. */
+  record Refusal(long epoch) implements MirrorMessage {}
 
-  record Filters(int subscriberId, List<TrackFilter> filters) implements MirrorMessage {}
+  record Copy(long epoch, StreamRecord record) implements MirrorMessage {}
 
-  /** Follows the records that waited for the codec's state. */
-  record Current(int subscriberId) implements MirrorMessage {}
+  record Filters(long epoch, List<TrackFilter> filters) implements MirrorMessage {}
+
+  /** Follows the records that the mirror lacked when it attached. */
+  record Current(long epoch) implements MirrorMessage {}
 }

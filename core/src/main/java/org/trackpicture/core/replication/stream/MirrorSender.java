@@ -1,93 +1,92 @@
 package org.trackpicture.core.replication.stream;
 
-import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.codec.CodecSnapshot;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.track.TrackFilter;
 
-/**
- * Sends a relay's backup the state of one stream, and then each of its records; see {@link Mirror}.
- */
+/** Invites one backup of a stream, and sends it the records that follow its {@link Mirror}. */
 final class MirrorSender {
-  /**
-   * The state of a brigade's stream is about 6 MB, and may take this fraction of the slower link.
-   */
-  private static final double SNAPSHOT_LINK_FRACTION = 0.3;
+  private static final long INVITATION_INTERVAL_MILLIS = 1_000;
+  private static final long DETACHED = -1;
 
-  /** This is 9 minutes of a radio. More starts the mirror again. */
-  private static final int MAX_WAITING_BYTES = 16 * 1024 * 1024;
+  final int backupId;
+
+  /** Changing it would restart the backup's transfer. */
+  int donorId = SourceSelector.NONE;
 
   private final Links links;
-  private final ClusterView view;
-  private final int subscriberId;
-  private final int backupId;
+  private final long epoch;
+  private final RecordHistory history;
   private final Counters.Counter sentByteCounter;
-  private final ArrayDeque<byte[]> waitingMessages = new ArrayDeque<>();
-  private @Nullable CodecSnapshot snapshot;
-  private int waitingByteCount;
-  private long nextPartMillis;
+  private long sentCount = DETACHED;
+  private boolean isCurrent;
+  private long nextInvitationMillis = Long.MIN_VALUE;
+  private List<TrackFilter> sentFilters = List.of();
 
-  MirrorSender(
-      Counters counters,
-      Links links,
-      ClusterView view,
-      int backupId,
-      MirrorMessage.Start start,
-      CodecSnapshot snapshot) {
+  MirrorSender(Counters counters, Links links, long epoch, RecordHistory history, int backupId) {
     this.links = links;
-    this.view = view;
+    this.epoch = epoch;
+    this.history = history;
     this.backupId = backupId;
-    this.snapshot = snapshot;
-    subscriberId = start.subscriberId();
     sentByteCounter = counters.getCounter("picture_mirror_bytes_sent");
-    counters.incrementCounter("picture_mirrors_started");
-    links.sendMessage(backupId, start);
   }
 
-  boolean hasOverflowed() {
-    return waitingByteCount > MAX_WAITING_BYTES;
+  /** Returns whether the backup has attached, and has then been sent what it lacked. */
+  boolean isCurrent() {
+    return isCurrent;
   }
 
-  void addMessage(MirrorMessage message) {
-    waitingMessages.add(message.toByteArray());
-    waitingByteCount += waitingMessages.getLast().length;
-  }
-
-  void sendDueMessages(long nowMillis) {
-    if (snapshot != null
-        && nowMillis >= nextPartMillis
-        && links.canSendBackground()
-        && hasCapacity()) {
-      byte[] message = new MirrorMessage.Part(subscriberId, snapshot.takePart()).toByteArray();
-      sendMessage(message);
-      links.recordBackgroundBytes(message.length);
-      nextPartMillis =
-          nowMillis
-              + (long)
-                  (message.length
-                      * 1000.0
-                      / SNAPSHOT_LINK_FRACTION
-                      / view.getPathBytesPerSecond(backupId));
-      if (snapshot.isComplete()) {
-        snapshot = null;
-        addMessage(new MirrorMessage.Current(subscriberId));
-      }
+  /** A repeated invitation can have a second answer. */
+  void onAttach(RecordHistory.@Nullable Position position) {
+    if (position == null) {
+      detachBackup();
+    } else if (sentCount == DETACHED && history.containsPosition(position)) {
+      sentCount = position.recordCount();
+      sentFilters = List.of();
+    } else if (sentCount == DETACHED) {
+      links.sendMessage(backupId, new MirrorMessage.Refusal(epoch));
     }
-    while (snapshot == null && !waitingMessages.isEmpty() && hasCapacity()) {
-      waitingByteCount -= waitingMessages.getFirst().length;
-      sendMessage(waitingMessages.removeFirst());
+  }
+
+  void detachBackup() {
+    sentCount = DETACHED;
+    isCurrent = false;
+  }
+
+  boolean takeDueInvitation(long nowMillis) {
+    boolean isDue = sentCount == DETACHED && nowMillis >= nextInvitationMillis && hasCapacity();
+    nextInvitationMillis = isDue ? nowMillis + INVITATION_INTERVAL_MILLIS : nextInvitationMillis;
+    return isDue;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void sendDueRecords(List<TrackFilter> filters) {
+    if (history.findPosition(sentCount) == null) {
+      detachBackup();
+      return;
+    }
+    if (filters != sentFilters) {
+      sentFilters = filters;
+      links.sendMessage(backupId, new MirrorMessage.Filters(epoch, filters));
+    }
+    for (StreamRecord record : history.getRecordsAfter(sentCount)) {
+      if (!hasCapacity()) {
+        return;
+      }
+      links.sendMessage(backupId, new MirrorMessage.Copy(epoch, record));
+      sentByteCounter.add(record.getByteCount());
+      sentCount++;
+    }
+    if (!isCurrent) {
+      isCurrent = true;
+      links.sendMessage(backupId, new MirrorMessage.Current(epoch));
     }
   }
 
   private boolean hasCapacity() {
     return links.getSendCapacityBytes(backupId, Channel.PICTURE) > 0;
-  }
-
-  private void sendMessage(byte[] message) {
-    links.sendMessage(backupId, Channel.PICTURE, message);
-    sentByteCounter.add(message.length);
   }
 }

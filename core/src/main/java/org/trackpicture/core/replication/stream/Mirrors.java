@@ -1,162 +1,263 @@
 package org.trackpicture.core.replication.stream;
 
+import static org.trackpicture.core.replication.stream.HandshakeMessage.getStreamId;
+
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.wire.MalformedDataException;
 
-/** The streams of which this post is the backup, and the decision to continue one. */
+/** The streams of which this post is a backup, and the decision to continue one. */
 final class Mirrors {
-  /**
-   * A relay sends a reachable subscriber a frame every second, so after this time the stream has
-   * ended.
-   */
+  /** A relay sends a reachable subscriber a frame every second, so the stream has then ended. */
   private static final long IDLE_TIMEOUT_MILLIS = 30_000;
 
-  /**
-   * A relay that the subscriber misses is overdue here within this time too, unless it is alive.
-   */
+  /** A relay that the subscriber misses is overdue here within this time, unless it is alive. */
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1_000;
 
-  private record WaitingRequest(HandshakeMessage.Resume resume, long expiryMillis) {}
-
   private final Clock clock;
+  private final Counters counters;
   private final ClusterSettings settings;
   private final Replica replica;
   private final Links links;
   private final ClusterView view;
   private final SourceMonitor sourceMonitor;
-  private final BiConsumer<Mirror, HandshakeMessage.Resume> resumer;
-  private final List<Mirror> mirrors = new ArrayList<>();
-  private final Map<Mirror, WaitingRequest> waitingRequests = new HashMap<>();
+  private final Publisher publisher;
+  private final Map<Long, Mirror> mirrorsByStream = new LinkedHashMap<>();
+  private final List<MirrorDonation> donations = new ArrayList<>();
 
-  /**
-   * {@code resumer} gets a mirror that has every record of its subscriber, and those that it lacks.
-   */
   Mirrors(
       Clock clock,
+      Counters counters,
       ClusterSettings settings,
       Replica replica,
       Links links,
       ClusterView view,
       SourceMonitor sourceMonitor,
-      BiConsumer<Mirror, HandshakeMessage.Resume> resumer) {
+      Publisher publisher) {
     this.clock = clock;
+    this.counters = counters;
     this.settings = settings;
     this.replica = replica;
     this.links = links;
     this.view = view;
     this.sourceMonitor = sourceMonitor;
-    this.resumer = resumer;
+    this.publisher = publisher;
   }
 
-  private @Nullable Mirror findMirror(int subscriberId, Predicate<Mirror> isSelected) {
-    return mirrors.stream()
-        .filter(mirror -> mirror.subscriberId == subscriberId && isSelected.test(mirror))
-        .findFirst()
-        .orElse(null);
-  }
-
-  void onMessage(int relayId, MirrorMessage message) {
-    Mirror mirror = findMirror(message.subscriberId(), other -> other.relayId == relayId);
-    if (message instanceof MirrorMessage.Start start) {
-      if (mirror != null) {
-        removeMirror(mirror);
+  void onMessage(int peerId, MirrorMessage message) {
+    Mirror mirror = mirrorsByStream.get(getStreamId(message.epoch()));
+    OutboundStream stream = publisher.findStream(other -> other.records.epoch == message.epoch());
+    if (message instanceof MirrorMessage.Fetch) {
+      if (stream != null) {
+        startDonation(stream.createDonation(peerId));
+      } else if (mirror != null && mirror.isReady()) {
+        startDonation(mirror.createDonation(peerId, message.epoch()));
       }
-      mirror = new Mirror(settings, replica, relayId, start);
-      mirrors.add(mirror);
+    } else if (message instanceof MirrorMessage.Attach attach) {
+      if (stream != null) {
+        stream.records.onAttach(peerId, attach.position());
+      }
+    } else if (message instanceof MirrorMessage.Invite invite) {
+      // A replaced relay goes on until it learns of that, and a radio's link cannot carry a mirror.
+      if (!publisher.hasSubscriber(invite.subscriberId())
+          && !view.isRadio(view.getLocalPostId())
+          && (mirror == null || invite.epoch() >= mirror.invite.epoch())) {
+        onInvite(peerId, mirror, invite);
+      }
+    } else if (mirror != null
+        && message.epoch() == mirror.invite.epoch()
+        && peerId == (mirror.isReady() ? mirror.relayId : mirror.invite.donorId())) {
+      try {
+        applyMessage(mirror, message);
+      } catch (MalformedDataException exception) {
+        discardMirror(mirror);
+        throw exception;
+      }
+    }
+  }
+
+  private void startDonation(MirrorDonation donation) {
+    long streamId = getStreamId(donation.start.epoch());
+    donations.removeIf(
+        other ->
+            other.backupId == donation.backupId && getStreamId(other.start.epoch()) == streamId);
+    donations.add(donation);
+    links.sendMessage(donation.backupId, donation.start);
+  }
+
+  private void onInvite(int relayId, @Nullable Mirror mirror, MirrorMessage.Invite invite) {
+    if (mirror != null && mirror.isReady()) {
+      if (invite.epoch() > mirror.invite.epoch()) {
+        mirror.removeRecordsAfter(invite.startCount());
+      }
       sourceMonitor.addSource(relayId);
-    } else if (mirror == null) {
+      sourceMonitor.removeSource(mirror.relayId);
+      mirror.relayId = relayId;
+      mirror.invite = invite;
+      mirror.waitingResume = null;
+      sendPosition(mirror, mirror.history.getEnd());
       return;
     }
-    mirror.lastNeededMillis = clock.getMonotonicMillis();
-    try {
-      mirror.applyMessage(message);
-    } catch (MalformedDataException exception) {
+    if (mirror != null && !invite.equals(mirror.invite)) {
       removeMirror(mirror);
-      throw exception;
     }
-    if (message instanceof MirrorMessage.Current) {
-      sendStatus(mirror.subscriberId, mirror.epoch, mirror.history.getRecordCount());
+    // Several donors at once would fill the downlink.
+    if (mirrorsByStream.values().stream().allMatch(Mirror::isReady)
+        && view.getRoster().isMember(invite.donorId())
+        && invite.donorId() != view.getLocalPostId()) {
+      Mirror added = new Mirror(settings, replica, relayId, invite);
+      added.lastNeededMillis = clock.getMonotonicMillis();
+      mirrorsByStream.put(getStreamId(invite.epoch()), added);
+      sourceMonitor.addSource(relayId);
+      counters.incrementCounter("picture_mirrors_started");
+      links.sendMessage(invite.donorId(), new MirrorMessage.Fetch(invite.epoch()));
+    }
+  }
+
+  private void applyMessage(Mirror mirror, MirrorMessage message) {
+    mirror.lastNeededMillis = clock.getMonotonicMillis();
+    if (!mirror.isReady()) {
+      if (message instanceof MirrorMessage.Start start) {
+        mirror.startSnapshot(start);
+      } else if (message instanceof MirrorMessage.Part part) {
+        mirror.addPart(part.bytes());
+      }
+      if (mirror.isReady()) {
+        sendPosition(mirror, mirror.history.getEnd());
+      }
+    } else if (message instanceof MirrorMessage.Copy copy) {
+      mirror.addRecord(copy.record());
+    } else if (message instanceof MirrorMessage.Filters watched) {
+      mirror.filters = watched.filters();
+    } else if (message instanceof MirrorMessage.Current) {
+      mirror.isAnnounced = true;
+      sendStatus(mirror);
+    } else if (message instanceof MirrorMessage.Refusal) {
+      discardMirror(mirror);
     }
   }
 
   void onResume(int subscriberId, HandshakeMessage.Resume resume) {
-    Mirror mirror =
-        findMirror(subscriberId, other -> other.epoch == resume.epoch() && other.isReady());
-    if (mirror == null) {
-      if (resume.isForced()) {
-        sendStatus(subscriberId, resume.epoch(), HandshakeMessage.MirrorStatus.NO_MIRROR);
-      }
-    } else if (resume.isForced() || links.isOverdueEitherWay(mirror.relayId)) {
+    Mirror mirror = mirrorsByStream.get(getStreamId(resume.epoch()));
+    if (mirror == null || !mirror.isReady() || mirror.invite.subscriberId() != subscriberId) {
+      sendNoMirror(subscriberId, resume.epoch());
+    } else if (resume.epoch() >= mirror.invite.epoch()) {
+      mirror.waitingResume = resume;
+      mirror.resumeExpiryMillis = clock.getMonotonicMillis() + CONFIRMATION_TIMEOUT_MILLIS;
+      resumeIfConfirmed(mirror);
+    }
+  }
+
+  private void resumeIfConfirmed(Mirror mirror) {
+    HandshakeMessage.Resume resume = mirror.waitingResume;
+    if (resume != null
+        && clock.getMonotonicMillis() < mirror.resumeExpiryMillis
+        && (resume.isForced() || links.isOverdueEitherWay(mirror.relayId))) {
       resumeStream(mirror, resume);
-    } else {
-      waitingRequests.put(
-          mirror,
-          new WaitingRequest(resume, clock.getMonotonicMillis() + CONFIRMATION_TIMEOUT_MILLIS));
     }
   }
 
   private void resumeStream(Mirror mirror, HandshakeMessage.Resume resume) {
+    mirror.waitingResume = null;
     RecordHistory history = mirror.history;
-    List<byte[]> missing =
-        history.getRecordCount() >= resume.recordCount()
-            ? List.of()
-            : history.selectMissingRecords(resume.recordCount(), resume.lastRecords());
-    waitingRequests.remove(mirror);
-    if (missing == null) {
-      sendStatus(mirror.subscriberId, mirror.epoch, history.getRecordCount());
-    } else if (missing.isEmpty() && history.findRecordsAfter(resume.recordCount()) == null) {
-      discardMirror(mirror);
-    } else {
+    // The subscriber has left the mirror's epoch, whose further records it cannot read.
+    boolean isEpochOver = resume.epoch() != mirror.invite.epoch();
+    if (isEpochOver) {
+      mirror.removeRecordsAfter(resume.end().recordCount());
+    }
+    long lackedCount = resume.end().recordCount() - history.getEnd().recordCount();
+    List<byte[]> missing = history.selectMissingRecords(resume.end(), resume.lastRecords());
+    if (missing != null) {
+      missing.forEach(bytes -> history.addRecord(StreamRecord.fromBytes(bytes)));
+    }
+    List<byte[]> extra = history.findBytesAfter(resume.end().recordCount());
+    if (extra != null
+        && history.containsPosition(resume.end())
+        && (extra.isEmpty() || !isEpochOver)) {
       removeMirror(mirror);
-      missing.forEach(mirror::applyRecord);
-      resumer.accept(mirror, resume);
+      mirror.decodeRecords(0);
+      publisher.resumeStream(mirror, resume, extra);
+      // The subscriber can reject the new epoch, and keep its relay.
+      sendPosition(mirror, null);
+    } else if (lackedCount > resume.lastRecords().size()) {
+      sendStatus(mirror);
+    } else if (mirror.removeRecordsAfter(0)) {
+      resumeStream(mirror, resume);
+    } else {
+      discardMirror(mirror);
+    }
+  }
+
+  /** The session can have lost a donor's parts, or a status for a subscriber. */
+  void onSessionReset(int peerId) {
+    donations.removeIf(donation -> donation.backupId == peerId);
+    for (Mirror mirror : List.copyOf(mirrorsByStream.values())) {
+      if (!mirror.isReady() && mirror.invite.donorId() == peerId) {
+        removeMirror(mirror);
+      } else if (mirror.isAnnounced && mirror.invite.subscriberId() == peerId) {
+        sendStatus(mirror);
+      }
     }
   }
 
   void runDueTasks(long nowMillis) {
-    Roster roster = view.getRoster();
-    for (Mirror mirror : List.copyOf(mirrors)) {
-      WaitingRequest request = waitingRequests.get(mirror);
-      if (roster.isMember(mirror.subscriberId) && !view.isReachable(mirror.subscriberId)) {
+    for (Mirror mirror : List.copyOf(mirrorsByStream.values())) {
+      int subscriberId = mirror.invite.subscriberId();
+      if (mirror.isReady()
+          && view.getRoster().isMember(subscriberId)
+          && !view.isReachable(subscriberId)) {
         mirror.lastNeededMillis = nowMillis;
       }
-      if (nowMillis - mirror.lastNeededMillis >= IDLE_TIMEOUT_MILLIS) {
+      if (nowMillis - mirror.lastNeededMillis >= IDLE_TIMEOUT_MILLIS
+          || (!mirror.isReady() && links.isSuspected(mirror.invite.donorId()))) {
         discardMirror(mirror);
-      } else if (request != null
-          && nowMillis < request.expiryMillis()
-          && links.isOverdueEitherWay(mirror.relayId)) {
-        resumeStream(mirror, request.resume());
+      } else {
+        resumeIfConfirmed(mirror);
       }
     }
+  }
+
+  void sendDueParts(long nowMillis) {
+    donations.removeIf(
+        donation ->
+            donation.snapshot.isComplete() || !view.getRoster().isMember(donation.backupId));
+    donations.forEach(donation -> donation.sendDuePart(links, view, nowMillis));
   }
 
   private void discardMirror(Mirror mirror) {
     removeMirror(mirror);
-    sendStatus(mirror.subscriberId, mirror.epoch, HandshakeMessage.MirrorStatus.NO_MIRROR);
+    sendPosition(mirror, null);
+    if (mirror.isAnnounced) {
+      sendNoMirror(mirror.invite.subscriberId(), mirror.invite.epoch());
+    }
   }
 
   private void removeMirror(Mirror mirror) {
-    mirrors.remove(mirror);
-    waitingRequests.remove(mirror);
+    mirrorsByStream.remove(getStreamId(mirror.invite.epoch()));
     sourceMonitor.removeSource(mirror.relayId);
   }
 
-  private void sendStatus(int subscriberId, long epoch, long recordCount) {
-    if (view.getRoster().isMember(subscriberId)) {
-      links.sendMessage(subscriberId, new HandshakeMessage.MirrorStatus(epoch, recordCount));
-    }
+  private void sendPosition(Mirror mirror, RecordHistory.@Nullable Position position) {
+    links.sendMessage(mirror.relayId, new MirrorMessage.Attach(mirror.invite.epoch(), position));
+  }
+
+  private void sendStatus(Mirror mirror) {
+    links.sendMessage(
+        mirror.invite.subscriberId(),
+        new HandshakeMessage.MirrorStatus(mirror.invite.epoch(), mirror.history.getEnd()));
+  }
+
+  private void sendNoMirror(int subscriberId, long epoch) {
+    links.sendMessage(subscriberId, new HandshakeMessage.MirrorStatus(epoch, null));
   }
 }

@@ -44,13 +44,13 @@ final class OutboundStream {
   private static final int MIN_LONG_DELAY_MILLIS = 100;
 
   final ReleaseSender releases;
+  final RecordSender records;
   private final Clock clock;
   private final Counters counters;
   private final ClusterSettings settings;
   private final Links links;
   private final ClusterView view;
   private final Replica replica;
-  private final RecordSender records;
   private final TrackEncoder encoder;
   private final Map<Integer, Subscription> subscriptions = new TreeMap<>();
   private final @Nullable Subscription[] subscriptionsByShard;
@@ -78,8 +78,7 @@ final class OutboundStream {
       ClusterView view,
       Replica replica,
       Previews previews,
-      int peerId,
-      HandshakeMessage.Started started,
+      RecordSender records,
       TrackEncoder encoder) {
     this.clock = clock;
     this.counters = counters;
@@ -87,10 +86,10 @@ final class OutboundStream {
     this.links = links;
     this.view = view;
     this.replica = replica;
-    records = new RecordSender(counters, settings, links, view, peerId, started);
+    this.records = records;
     this.encoder = encoder;
     subscriptionsByShard = new Subscription[replica.getShardCount()];
-    releases = new ReleaseSender(links, replica, previews, peerId);
+    releases = new ReleaseSender(links, replica, previews, records.peerId);
     unsent = new UnsentChanges(encoder, this::findServedSubscription, this::takePreview);
     scanner = new ShardScanner(replica, encoder, unsent, filters);
     frames =
@@ -139,11 +138,11 @@ final class OutboundStream {
     } else if (request instanceof StreamMessage.Unsubscribe unsubscribe) {
       removeSubscriptions(StreamMessage.Begin.NO_REQUEST, unsubscribe.shards());
     } else if (request instanceof StreamMessage.HeldShards held) {
-      releases.limitVerification(held.shards()::contains);
+      releases.limitVerification(held.shards()::contains, held.time());
     } else if (request instanceof StreamMessage.Watch watch) {
       applyWatch(watch);
-    } else if (request instanceof HandshakeMessage.SetBackup backup) {
-      records.setBackup(backup.postId());
+    } else if (request instanceof HandshakeMessage.SetBackups backups) {
+      records.setBackups(backups);
     } else {
       onInventoryRequest(request);
     }
@@ -219,7 +218,6 @@ final class OutboundStream {
     filters.setFilters(newFilters);
     filters.rebalanceIfDue(
         replica, view.getPathBytesPerSecond(getPeerId()), clock.getMonotonicMillis());
-    records.sendToMirror(() -> new MirrorMessage.Filters(getPeerId(), newFilters));
     links.sendMessage(getPeerId(), new StreamMessage.WatchApplied());
   }
 
@@ -282,8 +280,16 @@ final class OutboundStream {
     }
   }
 
-  void onSessionReset(int postId) {
-    records.onSessionReset(postId);
+  MirrorDonation createDonation(int backupId) {
+    Map<Integer, IdSet> unseededIdsByShard = new TreeMap<>();
+    subscriptions.values().stream()
+        .filter(subscription -> subscription.state != Subscription.State.UNSEEDED)
+        .forEach(
+            subscription -> unseededIdsByShard.put(subscription.shard, subscription.unseededIds));
+    return new MirrorDonation(
+        backupId,
+        new MirrorMessage.Start(records.epoch, records.history.getEnd(), unseededIdsByShard),
+        encoder.createSnapshot());
   }
 
   void onChanged(
@@ -389,11 +395,8 @@ final class OutboundStream {
                       && !replica.getShard(subscription.shard).lacksRetainedTombstones())
           .forEach(subscription -> scanner.restartScan(subscription, Subscription.State.COMPARING));
     }
-    if (records.needsMirror()) {
-      records.startMirror(subscriptions.values(), filters.getFilters(), encoder.createSnapshot());
-    }
     frames.sendDueFrames(isRecovering, subscriberCount, nowMillis);
-    records.sendDueMessages(nowMillis);
+    records.sendDueMessages(filters.getFilters(), !encoder.resetsModelsForSnapshot(), nowMillis);
   }
 
   private BitSet findDistantShards() {

@@ -2,6 +2,7 @@ package org.trackpicture.core.replication.stream;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
@@ -47,46 +48,55 @@ final class Publisher {
   void onRequest(int peerId, StreamMessage.Request request) {
     if (request instanceof HandshakeMessage.Open open) {
       removePeer(peerId);
-      streams.add(
-          new OutboundStream(
-              clock,
-              counters,
-              settings,
-              links,
-              view,
-              replica,
-              previews,
-              peerId,
-              new HandshakeMessage.Started(open.epoch(), 0, List.of()),
-              new TrackEncoder(settings.precision(), settings.shardMap(), null)));
-    } else if (request instanceof HandshakeMessage.Close) {
-      removePeer(peerId);
-    } else {
-      streams.stream()
-          .filter(stream -> stream.getPeerId() == peerId)
-          .forEach(stream -> stream.onRequest(request));
+      startStream(
+          peerId,
+          open.epoch(),
+          new RecordHistory(RecordHistory.Position.START),
+          List.of(),
+          new TrackEncoder(settings.precision(), settings.shardMap(), null));
+      return;
+    }
+    OutboundStream stream = findStream(other -> other.getPeerId() == peerId);
+    if (stream != null && request instanceof HandshakeMessage.Close) {
+      streams.remove(stream);
+      links.sendMessage(peerId, new HandshakeMessage.Closed(stream.records.epoch));
+    } else if (stream != null) {
+      stream.onRequest(request);
     }
   }
 
-  /** Does nothing if the subscriber has opened a new stream here while {@code resume} waited. */
-  void resumeStream(Mirror mirror, HandshakeMessage.Resume resume) {
-    if (!hasSubscriber(mirror.subscriberId)) {
-      HandshakeMessage.Started started = mirror.createAnswer(resume);
-      OutboundStream stream =
-          new OutboundStream(
-              clock,
-              counters,
-              settings,
-              links,
-              view,
-              replica,
-              previews,
-              mirror.subscriberId,
-              started,
-              mirror.getDecoder().convertToEncoder());
-      stream.restoreMirror(mirror, resume);
-      streams.add(stream);
+  private OutboundStream startStream(
+      int peerId,
+      long epoch,
+      RecordHistory history,
+      List<byte[]> lastRecords,
+      TrackEncoder encoder) {
+    links.sendMessage(peerId, new HandshakeMessage.Started(epoch, history.getEnd(), lastRecords));
+    RecordSender records =
+        new RecordSender(counters, settings, links, view, peerId, epoch, history);
+    OutboundStream stream =
+        new OutboundStream(
+            clock, counters, settings, links, view, replica, previews, records, encoder);
+    streams.add(stream);
+    return stream;
+  }
+
+  /**
+   * Does nothing if the subscriber has opened a new stream here while {@code resume} waited.
+   *
+   * @param lastRecords those of the mirror that the subscriber lacks
+   */
+  void resumeStream(Mirror mirror, HandshakeMessage.Resume resume, List<byte[]> lastRecords) {
+    int peerId = mirror.invite.subscriberId();
+    if (!hasSubscriber(peerId)) {
+      TrackEncoder encoder = mirror.getDecoder().convertToEncoder();
+      startStream(peerId, resume.epoch() + 1, mirror.history, lastRecords, encoder)
+          .restoreMirror(mirror, resume);
     }
+  }
+
+  @Nullable OutboundStream findStream(Predicate<OutboundStream> isSelected) {
+    return streams.stream().filter(isSelected).findFirst().orElse(null);
   }
 
   List<OutboundStream> getStreams() {
@@ -94,7 +104,7 @@ final class Publisher {
   }
 
   boolean hasSubscriber(int peerId) {
-    return streams.stream().anyMatch(stream -> stream.getPeerId() == peerId);
+    return findStream(stream -> stream.getPeerId() == peerId) != null;
   }
 
   private void removePeer(int peerId) {
@@ -103,7 +113,7 @@ final class Publisher {
 
   void onSessionReset(int peerId) {
     removePeer(peerId);
-    streams.forEach(stream -> stream.onSessionReset(peerId));
+    streams.forEach(stream -> stream.records.onAttach(peerId, null));
   }
 
   void removeRetiredPeers() {

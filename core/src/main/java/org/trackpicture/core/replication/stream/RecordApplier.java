@@ -93,6 +93,14 @@ final class RecordApplier {
     return !heldUpdates[shard].getNewestStates().isEmpty();
   }
 
+  long findOldestHeldTime() {
+    return Arrays.stream(heldUpdates)
+        .flatMap(held -> held.getNewestStates().stream())
+        .mapToLong(state -> state.observation().time())
+        .min()
+        .orElse(0);
+  }
+
   boolean hasRequest(int shard) {
     return requests[shard] != null;
   }

@@ -1,36 +1,33 @@
 package org.trackpicture.core.replication.stream;
 
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.codec.CodecSnapshot;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.host.Counters;
-import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 
-/** Counts the records of one stream, and sends each to its subscriber and to its mirror. */
+/** Sends each record of one epoch of a stream to its subscriber and to its backups. */
 final class RecordSender {
+  /** The records that wait for a new mirror. This is 9 minutes of a radio. */
+  private static final int MAX_WAITING_BYTES = 16 * 1024 * 1024;
+
   final int peerId;
+  final long epoch;
+  final RecordHistory history;
 
   private final Counters counters;
   private final ClusterSettings settings;
   private final Links links;
   private final ClusterView view;
-  private final long epoch;
-  private long recordCount;
-  private int backupId = SourceSelector.NONE;
-  private @Nullable MirrorSender mirror;
-  private long lastPollMillis;
-  private long mirrorDueMillis = Long.MIN_VALUE;
+  private final long startCount;
+  private final List<MirrorSender> mirrors = new ArrayList<>();
+  private int firstBackupId = SourceSelector.NONE;
 
   RecordSender(
       Counters counters,
@@ -38,91 +35,89 @@ final class RecordSender {
       Links links,
       ClusterView view,
       int peerId,
-      HandshakeMessage.Started started) {
+      long epoch,
+      RecordHistory history) {
     this.counters = counters;
     this.settings = settings;
     this.links = links;
     this.view = view;
     this.peerId = peerId;
-    epoch = started.epoch();
-    recordCount = started.recordCount();
-    links.sendMessage(peerId, started);
+    this.epoch = epoch;
+    this.history = history;
+    startCount = history.getEnd().recordCount();
   }
 
   void sendRecord(byte[] record, Frame.@Nullable Cursor cursor) {
-    recordCount++;
     links.sendMessage(peerId, Channel.PICTURE, record);
-    sendToMirror(() -> new MirrorMessage.Copy(peerId, cursor, record));
+    history.addRecord(new StreamRecord(record, cursor, null));
   }
 
+  /** Encoding the states would delay a new stream, so without a backup the history ends here. */
   void sendSeed(Subscription subscription, List<TrackState> states) {
-    recordCount++;
-    links.sendMessage(peerId, new InventoryMessage.Seed(subscription.shard));
-    sendToMirror(
-        () ->
-            new MirrorMessage.Seed(
-                peerId,
-                subscription.shard,
-                subscription.unseededIds,
-                new TrackEncoder(settings.precision()).encodeFrame(states)));
+    byte[] record = new InventoryMessage.Seed(subscription.shard).toByteArray();
+    if (mirrors.isEmpty()) {
+      sendRecord(record, null);
+      history.removeOldRecords(0);
+      return;
+    }
+    links.sendMessage(peerId, Channel.PICTURE, record);
+    byte[] encodedStates = new TrackEncoder(settings.precision()).encodeFrame(states);
+    history.addRecord(
+        new StreamRecord(
+            record, null, new StreamRecord.Seed(encodedStates, subscription.unseededIds)));
   }
 
-  void sendToMirror(Supplier<MirrorMessage> messageFactory) {
+  void setBackups(HandshakeMessage.SetBackups backups) {
+    firstBackupId = backups.firstId();
+    List<Integer> backupIds = List.of(backups.firstId(), backups.secondId());
+    mirrors.removeIf(mirror -> !backupIds.contains(mirror.backupId));
+    for (int backupId : backupIds) {
+      if (view.getRoster().isMember(backupId)
+          && backupId != view.getLocalPostId()
+          && findMirror(backupId) == null) {
+        mirrors.add(new MirrorSender(counters, links, epoch, history, backupId));
+      }
+    }
+  }
+
+  private @Nullable MirrorSender findMirror(int backupId) {
+    return mirrors.stream().filter(mirror -> mirror.backupId == backupId).findFirst().orElse(null);
+  }
+
+  /** See {@link MirrorMessage.Attach}. */
+  void onAttach(int backupId, RecordHistory.@Nullable Position position) {
+    MirrorSender mirror = findMirror(backupId);
     if (mirror != null) {
-      mirror.addMessage(messageFactory.get());
+      mirror.onAttach(position);
     }
   }
 
-  /** Ends the present mirror. The next one starts at {@code newBackupId}. */
-  void setBackup(int newBackupId) {
-    backupId = newBackupId;
-    mirror = null;
-  }
-
-  void onSessionReset(int postId) {
-    if (postId == backupId) {
-      mirror = null;
-      // The backup can have become a radio, whose link a mirror would fill before it announces
-      // that.
-      mirrorDueMillis = lastPollMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS;
+  /** {@code canBackupDonate} says whether a decoder can make a snapshot of this stream. */
+  void sendDueMessages(List<TrackFilter> filters, boolean canBackupDonate, long nowMillis) {
+    mirrors.removeIf(mirror -> !view.getRoster().isMember(mirror.backupId));
+    for (MirrorSender mirror : mirrors) {
+      if (mirror.takeDueInvitation(nowMillis)) {
+        mirror.donorId = canBackupDonate ? selectDonor(mirror) : view.getLocalPostId();
+        boolean isFirst = mirror.backupId == firstBackupId;
+        links.sendMessage(
+            mirror.backupId,
+            new MirrorMessage.Invite(epoch, peerId, startCount, mirror.donorId, isFirst));
+      }
+      mirror.sendDueRecords(filters);
     }
+    history.removeOldRecords(
+        mirrors.stream().allMatch(MirrorSender::isCurrent)
+            ? RecordHistory.USUAL_BYTE_COUNT
+            : MAX_WAITING_BYTES);
   }
 
-  boolean needsMirror() {
-    return (mirror == null || mirror.hasOverflowed())
-        && hasBackup()
-        && lastPollMillis >= mirrorDueMillis;
-  }
-
-  private boolean hasBackup() {
-    return view.getRoster().isMember(backupId)
-        && backupId != view.getLocalPostId()
-        && !view.isRadio(backupId);
-  }
-
-  void startMirror(
-      Collection<Subscription> subscriptions, List<TrackFilter> filters, CodecSnapshot snapshot) {
-    Map<Integer, IdSet> unseededIdsByShard = new TreeMap<>();
-    subscriptions.stream()
-        .filter(subscription -> subscription.state != Subscription.State.UNSEEDED)
-        .forEach(
-            subscription -> unseededIdsByShard.put(subscription.shard, subscription.unseededIds));
-    mirror =
-        new MirrorSender(
-            counters,
-            links,
-            view,
-            backupId,
-            new MirrorMessage.Start(peerId, epoch, recordCount, unseededIdsByShard),
-            snapshot);
-    mirror.addMessage(new MirrorMessage.Filters(peerId, filters));
-  }
-
-  void sendDueMessages(long nowMillis) {
-    lastPollMillis = nowMillis;
-    mirror = hasBackup() ? mirror : null;
-    if (mirror != null) {
-      mirror.sendDueMessages(nowMillis);
-    }
+  /** The relay usually has the busiest uplink. */
+  private int selectDonor(MirrorSender invited) {
+    return mirrors.stream()
+        .filter(other -> other.isCurrent() && invited.donorId != view.getLocalPostId())
+        .map(other -> other.backupId)
+        .filter(backupId -> !links.isSuspected(backupId))
+        .findFirst()
+        .orElse(view.getLocalPostId());
   }
 }

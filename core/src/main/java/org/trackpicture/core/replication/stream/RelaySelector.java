@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication.stream;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -9,13 +10,14 @@ import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.placement.PlacementPolicy;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 
 /**
- * Chooses the relay of a radio post, and the backup that mirrors its stream and succeeds it. The
+ * Chooses the relay of a radio post, and the two backups that mirror its stream and succeed it. A
  * backup itself replaces a relay that both miss; see {@link BackupRequester}. A change without a
- * mirror delays the picture by several seconds, so it needs a relay that does not work while other
- * posts do. In particular, the relay is kept across an outage of this post's own link.
+ * mirror delays the picture by up to 30 s, so it needs a relay that does not work while other posts
+ * do. In particular, the relay is kept across an outage of this post's own link.
  */
 final class RelaySelector {
 
@@ -49,20 +51,27 @@ final class RelaySelector {
   private final ClusterView view;
   private final long startMillis;
 
+  /** Accepts a post at which the stream would continue without a new start. */
+  private final IntPredicate hasMirror;
+
+  private final int[] backupIds = {NONE, NONE};
+  private final long[] backupDueMillis = new long[backupIds.length];
+
   private int relayId = NONE;
-  private int backupId = NONE;
   private boolean hasRelayLostStream;
+  private boolean wasRelaySecondBackup;
+  private boolean isLeavingRelay;
   private long nextRankingMillis;
-  private long backupDueMillis;
   private long ownOutageMillis = AsOfTimes.NEVER_MILLIS;
 
   /** Since when a post that could replace a missing, unusable or silent relay has existed, or 0. */
   private long replaceableSinceMillis;
 
-  RelaySelector(Clock clock, Counters counters, Links links, ClusterView view) {
+  RelaySelector(
+      Clock clock, Counters counters, Links links, ClusterView view, IntPredicate hasMirror) {
     this.clock = clock;
     this.counters = counters;
-
+    this.hasMirror = hasMirror;
     this.links = links;
     this.view = view;
     startMillis = clock.getMonotonicMillis();
@@ -72,9 +81,9 @@ final class RelaySelector {
     return relayId;
   }
 
-  /** Returns the post that mirrors the relay's stream and succeeds it, or {@link #NONE}. */
-  int getBackupId() {
-    return backupId;
+  /** Returns the first and the second backup. Each can be {@link #NONE}. */
+  List<Integer> getBackupIds() {
+    return List.of(backupIds[0], backupIds[1]);
   }
 
   /** Returns the relay, or its probable successor if the relay is overdue or unusable. */
@@ -89,30 +98,33 @@ final class RelaySelector {
     return relayId == NONE && replaceableSinceMillis != 0;
   }
 
-  /**
-   * A relay that has restarted has lost the codec state, so nothing is gained by waiting for it.
-   */
-  void onSessionReset(int peerId, boolean isBackupReady) {
-    if (peerId != relayId) {
-      return;
-    }
-
-    if (isBackupReady && isUsable(backupId)) {
-      setRelay(backupId);
-    } else {
+  /** A relay that has restarted or closed the stream has lost the codec state. */
+  void onSessionReset(int peerId) {
+    if (peerId == relayId) {
+      isLeavingRelay = false;
       hasRelayLostStream = true;
+      IntStream.of(backupIds)
+          .filter(hasMirror.and(this::isUsable))
+          .findFirst()
+          .ifPresent(this::setRelay);
     }
   }
 
-  /** {@code hasMirror} accepts a post at which the stream would continue without a new start. */
-  void runDueTasks(IntPredicate hasMirror, long nowMillis) {
+  /**
+   * Returns whether the relay should end the stream, so that the first ready backup continues it.
+   */
+  boolean isLeavingRelay() {
+    return isLeavingRelay;
+  }
+
+  void runDueTasks(long nowMillis) {
     if (!view.isRadio(view.getLocalPostId())
         || (relayId != NONE && (!view.getRoster().isMember(relayId) || hasDegradedWithRelay()))) {
       setRelay(NONE);
       return;
     }
 
-    backupId = view.getRoster().isMember(backupId) ? backupId : NONE;
+    removeBackups(postId -> !view.getRoster().isMember(postId) || view.isRadio(postId));
     if (nowMillis < nextRankingMillis) {
       return;
     }
@@ -121,19 +133,15 @@ final class RelaySelector {
     if (nowMillis - findLastContactMillis() > MIN_OWN_OUTAGE_MILLIS) {
       ownOutageMillis = nowMillis;
     }
-    if (backupId != NONE && view.isRadio(backupId)) {
-      // A new mirror would fill its link.
-      backupId = NONE;
-    }
-    updateBackup(nowMillis);
+    IntStream.range(0, backupIds.length).forEach(index -> updateBackup(index, nowMillis));
     if (relayId == NONE) {
       selectFirstRelay(nowMillis);
     } else if (!isUsable(relayId)) {
       leaveUnusableRelay(nowMillis);
     } else if (view.isEligible(relayId)) {
-      followRanking(hasMirror);
+      followRanking();
     } else {
-      leaveIneligibleRelay(hasMirror, nowMillis);
+      leaveIneligibleRelay(nowMillis);
     }
   }
 
@@ -147,31 +155,40 @@ final class RelaySelector {
   }
 
   /** The ranking favours the relay that this post has announced. */
-  private void followRanking(IntPredicate hasMirror) {
+  private void followRanking() {
     replaceableSinceMillis = 0;
     hasRelayLostStream = false;
-    if (view.getRelayId(view.getLocalPostId()) != relayId) {
+    // A relay that still has a mirror has yet to continue the stream.
+    if (view.getRelayId(view.getLocalPostId()) != relayId || hasMirror.test(relayId)) {
       return;
     }
 
     List<Integer> ranking = view.getRelayRanking();
-    if (ranking.indexOf(relayId) > 0 && view.isEligible(ranking.get(0))) {
-      backupId = ranking.get(0);
-      if (hasMirror.test(backupId)) {
-        setRelay(backupId);
-      }
+    if (wasRelaySecondBackup && isNearerThanRelay(backupIds[0])) {
+      // The ranking is unsettled for long after a fault, and each change would restart the mirror.
+      isLeavingRelay = hasMirror.test(backupIds[0]);
+    } else if (ranking.indexOf(relayId) > 0 && view.isEligible(ranking.get(0))) {
+      setBackup(0, ranking.get(0));
+      isLeavingRelay = hasMirror.test(backupIds[0]);
     }
   }
 
+  private boolean isNearerThanRelay(int postId) {
+    return postId != NONE
+        && isAvailable(postId)
+        && view.getLinkDelayMillis(relayId) - view.getLinkDelayMillis(postId)
+            >= PlacementPolicy.DELAY_CLASS_MILLIS;
+  }
+
   /** One that is draining or catching up still delivers, so only a mirror replaces it. */
-  private void leaveIneligibleRelay(IntPredicate hasMirror, long nowMillis) {
+  private void leaveIneligibleRelay(long nowMillis) {
     replaceableSinceMillis = 0;
     boolean isViewCurrent = nowMillis - ownOutageMillis >= VIEW_RECOVERY_MILLIS;
     boolean hasFailed = hasRelayLostStream || (isViewCurrent && view.isImpaired(relayId));
     if (hasFailed && selectEligibleSuccessor() != NONE) {
       setRelay(selectEligibleSuccessor());
-    } else if (isViewCurrent && hasMirror.test(backupId) && isAvailable(backupId)) {
-      setRelay(backupId);
+    } else if (isViewCurrent) {
+      isLeavingRelay = hasMirror.test(backupIds[0]) && isAvailable(backupIds[0]);
     }
   }
 
@@ -215,15 +232,43 @@ final class RelaySelector {
    * A new backup needs the whole codec state, so the old one gets time to return after an outage.
    * In a cold start, all radios would choose the post that has caught up first, so they wait.
    */
-  private void updateBackup(long nowMillis) {
+  private void updateBackup(int index, long nowMillis) {
     if (relayId == NONE
         || links.isOverdue(relayId)
-        || (backupId != NONE && isAvailable(backupId))) {
-      backupDueMillis = nowMillis + REPLACEMENT_DELAY_MILLIS;
+        || (backupIds[index] != NONE && isAvailable(backupIds[index]))) {
+      backupDueMillis[index] = nowMillis + REPLACEMENT_DELAY_MILLIS;
     } else if (isColdStart()) {
-      backupDueMillis = nowMillis + RANKING_SETTLING_MILLIS;
-    } else if (nowMillis >= backupDueMillis) {
-      backupId = selectEligibleSuccessor();
+      backupDueMillis[index] = nowMillis + RANKING_SETTLING_MILLIS;
+    } else if (nowMillis >= backupDueMillis[index]) {
+      setBackup(index, selectBackup(index));
+    }
+  }
+
+  /** The second backup comes from the ranking's end. Few fast posts could not carry them all. */
+  private int selectBackup(int index) {
+    List<Integer> ranking = view.getRelayRanking();
+    boolean isFirst = index == 0;
+    return ranking.stream()
+        .filter(
+            postId ->
+                postId != relayId && (isFirst || postId != backupIds[0]) && isAvailable(postId))
+        .filter(
+            postId -> isFirst || ranking.size() > 1 + getPeerIds().filter(view::isRadio).count())
+        .reduce((earlierId, laterId) -> isFirst ? earlierId : laterId)
+        .orElse(NONE);
+  }
+
+  private void setBackup(int index, int postId) {
+    backupIds[1 - index] =
+        postId == backupIds[1 - index] && postId != NONE ? backupIds[index] : backupIds[1 - index];
+    backupIds[index] = postId;
+  }
+
+  private void removeBackups(IntPredicate isRemoved) {
+    for (int index = 0; index < backupIds.length; index++) {
+      if (backupIds[index] != NONE && isRemoved.test(backupIds[index])) {
+        backupIds[index] = NONE;
+      }
     }
   }
 
@@ -245,10 +290,14 @@ final class RelaySelector {
             : clock.getMonotonicMillis()
                 + (hasJustDegraded() ? VIEW_RECOVERY_MILLIS : 2 * TimeBase.REFRESH_INTERVAL_MILLIS);
     links.resumeSession(postId);
+    wasRelaySecondBackup = postId == relayId ? wasRelaySecondBackup : postId == backupIds[1];
     relayId = postId;
-    backupId = NONE;
-    backupDueMillis = nextRankingMillis;
+    removeBackups(backupId -> backupId == postId || postId == NONE);
+    Arrays.setAll(
+        backupDueMillis,
+        index -> backupIds[index] == NONE ? nextRankingMillis : backupDueMillis[index]);
     hasRelayLostStream = false;
+    isLeavingRelay = false;
     replaceableSinceMillis = 0;
   }
 
@@ -292,7 +341,8 @@ final class RelaySelector {
         .min(
             Comparator.<Integer, Boolean>comparing(
                     postId -> !isStarting && !view.isEligible(postId))
-                .thenComparing(postId -> postId != backupId))
+                .thenComparing(postId -> !hasMirror.test(postId))
+                .thenComparing(postId -> postId != backupIds[0]))
         .orElse(NONE);
   }
 }

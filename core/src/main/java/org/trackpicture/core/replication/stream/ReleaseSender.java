@@ -129,11 +129,13 @@ final class ReleaseSender {
   void removeShard(int shard) {
     discardedShards.clear(shard);
     previewMillis[shard] = Long.MIN_VALUE;
-    limitVerification(other -> other != shard);
+    limitVerification(other -> other != shard, Long.MIN_VALUE);
   }
 
-  void limitVerification(IntPredicate isHeld) {
-    unverifiedStates.removeIf(state -> !isHeld.test(replica.getShardOf(state, null)));
+  void limitVerification(IntPredicate isHeld, long minTime) {
+    unverifiedStates.removeIf(
+        state ->
+            state.observation().time() < minTime || !isHeld.test(replica.getShardOf(state, null)));
   }
 
   /** Queues a release, which leaves with the next frame. Returns whether it is a new one. */

@@ -9,6 +9,7 @@ import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.MalformedDataException;
+import org.trackpicture.core.wire.Signed;
 import org.trackpicture.core.wire.Sorted;
 
 /**
@@ -33,7 +34,8 @@ interface StreamMessage extends PictureMessage {
           .add(Type.OPEN, HandshakeMessage.Open.class)
           .add(Type.STARTED, HandshakeMessage.Started.class)
           .add(Type.CLOSE, HandshakeMessage.Close.class)
-          .add(Type.SET_BACKUP, HandshakeMessage.SetBackup.class)
+          .add(Type.CLOSED, HandshakeMessage.Closed.class)
+          .add(Type.SET_BACKUPS, HandshakeMessage.SetBackups.class)
           .add(Type.MIRROR_STATUS, HandshakeMessage.MirrorStatus.class)
           .add(Type.RESUME, HandshakeMessage.Resume.class)
           .add(Type.SUMMARY, InventoryMessage.Summary.class)
@@ -47,7 +49,10 @@ interface StreamMessage extends PictureMessage {
           .add(Type.MIRROR_START, MirrorMessage.Start.class)
           .add(Type.MIRROR_PART, MirrorMessage.Part.class)
           .add(Type.MIRROR_COPY, MirrorMessage.Copy.class)
-          .add(Type.MIRROR_SEED, MirrorMessage.Seed.class)
+          .add(Type.MIRROR_INVITE, MirrorMessage.Invite.class)
+          .add(Type.MIRROR_FETCH, MirrorMessage.Fetch.class)
+          .add(Type.MIRROR_ATTACH, MirrorMessage.Attach.class)
+          .add(Type.MIRROR_REFUSAL, MirrorMessage.Refusal.class)
           .add(Type.MIRROR_FILTERS, MirrorMessage.Filters.class)
           .add(Type.MIRROR_CURRENT, MirrorMessage.Current.class);
 
@@ -145,8 +150,8 @@ interface StreamMessage extends PictureMessage {
     }
   }
 
-  /** Only {@code shards} have states of the previous source that wait for their release. */
-  record HeldShards(List<Integer> shards) implements Request {}
+  /** The previous source's unreleased states are of {@code shards}, and from {@code time} on. */
+  record HeldShards(List<Integer> shards, @Signed long time) implements Request {}
 
   /** The dictionary can have previews of {@code shard} that will never be saved. */
   record Resubscribe(int shard) implements StreamMessage, OfShard {}

@@ -72,7 +72,7 @@ final class Subscriber {
     this.view = view;
     this.sourceMonitor = sourceMonitor;
     this.replica = replica;
-    relaySelector = new RelaySelector(clock, counters, links, view);
+    relaySelector = new RelaySelector(clock, counters, links, view, this::isMirroredAt);
     sourceSelector = new SourceSelector(clock, links, view, random, replica);
     sourceIds = new int[replica.getShardCount()];
     Arrays.fill(sourceIds, NONE);
@@ -117,7 +117,7 @@ final class Subscriber {
     if (!isApplyingMessage && sourceIds[shard] != NONE) {
       streamsByPeer.values().forEach(stream -> stream.invalidateShard(shard));
       if (backup != null) {
-        backup.stream.invalidateShard(shard);
+        backup.getStream().invalidateShard(shard);
       }
     }
   }
@@ -135,17 +135,17 @@ final class Subscriber {
     BackupRequester requester = backup;
     InboundStream resumed =
         requester != null && requester.isMirroredAt(peerId)
-            ? requester.stream.tryResume(peerId, started)
+            ? requester.getStream().tryResume(peerId, started)
             : null;
     if (requester == null || resumed == null) {
       links.sendMessage(peerId, new HandshakeMessage.Close());
       onMirrorLost(peerId);
       return;
     }
-    closeStream(requester.stream);
-    silentRelayId = requester.stream.sourceId;
+    closeStream(requester.getStream());
+    silentRelayId = requester.getStream().sourceId;
     addStream(resumed);
-    backup = null;
+    requester.onResumed(resumed);
     relaySelector.setRelay(peerId);
     counters.incrementCounter("picture_streams_resumed");
   }
@@ -163,25 +163,31 @@ final class Subscriber {
   }
 
   private boolean isMirroredAt(int postId) {
-    return backup != null
-        && backup.isMirroredAt(postId)
-        && backup.stream.state != InboundStream.State.FAILED;
+    return backup != null && backup.isMirroredAt(postId);
+  }
+
+  void onClosed(int peerId, long epoch) {
+    InboundStream stream = streamsByPeer.get(peerId);
+    if (stream != null && stream.epoch == epoch) {
+      links.releaseShare(peerId);
+      onSessionReset(peerId);
+    }
   }
 
   /** The source has forgotten the stream. A relay's backup still has it. */
   void onSessionReset(int peerId) {
     onMirrorLost(peerId);
-    relaySelector.onSessionReset(peerId, isMirroredAt(relaySelector.getBackupId()));
+    relaySelector.onSessionReset(peerId);
     followRelayChange();
     InboundStream stream = streamsByPeer.get(peerId);
     if (stream != null) {
       removeStream(stream);
-      backup = backup != null && backup.stream.equals(stream) ? null : backup;
+      backup = backup != null && backup.getStream().equals(stream) ? null : backup;
     }
   }
 
   void runDueTasks(boolean subscribes, long nowMillis) {
-    relaySelector.runDueTasks(this::isMirroredAt, nowMillis);
+    relaySelector.runDueTasks(nowMillis);
     sourceSelector.runDueTasks(nowMillis);
     discardSessionOfLostRelay();
     if (!subscribes) {
@@ -203,7 +209,7 @@ final class Subscriber {
     List.copyOf(streamsByPeer.values()).stream()
         .filter(stream -> !usedIds.get(stream.sourceId))
         .forEach(this::closeStream);
-    if (backup != null && backup.stream.state == InboundStream.State.FENCED) {
+    if (backup != null && backup.getStream().state == InboundStream.State.FENCED) {
       return;
     }
     usedIds.stream().filter(peerId -> !streamsByPeer.containsKey(peerId)).forEach(this::openStream);
@@ -244,16 +250,15 @@ final class Subscriber {
     if (requester == null) {
       return;
     }
-    InboundStream stream = requester.stream;
+    InboundStream stream = requester.getStream();
     if (!isMirroredAt(relaySelector.getRelayId())) {
       backup =
           stream.sourceId == relaySelector.getRelayId() && stream.state == InboundStream.State.OPEN
               ? requester
               : null;
-    } else if (stream.state == InboundStream.State.OPEN) {
-      stream.state = InboundStream.State.FENCED;
+    } else {
       closeStream(stream);
-      requester.requestResumption(List.of());
+      requester.fenceRelay(relaySelector.getRelayId());
     }
   }
 
@@ -266,11 +271,13 @@ final class Subscriber {
     if (backup == null) {
       backup = new BackupRequester(links, replica, stream);
     }
-    backup.runDueTasks(relaySelector.getBackupId());
+    backup.runDueTasks(relaySelector.getBackupIds(), relaySelector.isLeavingRelay());
   }
 
   private void openStream(int peerId) {
-    long epoch = random.nextLong() >>> Byte.SIZE;
+    long epoch =
+        HandshakeMessage.getStreamId(random.nextLong() >>> Byte.SIZE)
+            << HandshakeMessage.CHANGE_COUNT_BITS;
     links.sendMessage(peerId, new HandshakeMessage.Open(epoch));
     addStream(
         new InboundStream(
@@ -281,7 +288,7 @@ final class Subscriber {
             replica,
             peerId,
             epoch,
-            new RecordHistory(0),
+            new RecordHistory(RecordHistory.Position.START),
             new RecordApplier(clock, counters, settings, view, replica)));
   }
 

@@ -68,15 +68,14 @@ class StateHistoryTest {
   }
 
   @Test
-  void excessOfIrregularStepsEndsTheHistoryOfTheTrack() {
-    int lastVersion = StateHistory.MAX_IRREGULAR_STATE_COUNT + 10;
+  void excessOfIrregularStepsDiscardsTheOldestOnes() {
+    int lastVersion = StateHistory.MAX_IRREGULAR_STATE_COUNT * 2;
     for (int version = 2; version <= lastVersion; version++) {
       applyState(createState(version, version, 0), 0);
     }
-    assertThat(getVersions()).containsExactly((long) lastVersion);
 
-    applyState(createState(lastVersion + 1, 1, 0), 2 * StateHistory.RETENTION_MILLIS);
-
-    assertThat(getVersions()).containsExactly(lastVersion + 1L, (long) lastVersion);
+    assertThat(getVersions())
+        .startsWith((long) lastVersion, lastVersion - 1L)
+        .hasSizeBetween(lastVersion / 2 - 2_000, lastVersion / 2 + 2_000);
   }
 }

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.replication.FakeCluster;
 import org.trackpicture.core.replication.FakeLinks;
 import org.trackpicture.core.replication.FakePost;
@@ -18,11 +20,13 @@ class MirrorTest {
   private final Random random = new Random(1);
   private final FakePost relay;
   private final FakePost backup;
+  private final FakePost secondBackup;
 
   MirrorTest() {
     cluster.separatePairFromRelays(radio);
     relay = cluster.getPost(radio.dissemination.getRelayId());
-    backup = cluster.getPost(radio.dissemination.getBackupId());
+    backup = cluster.getPost(radio.dissemination.getBackupIds().get(0));
+    secondBackup = cluster.getPost(radio.dissemination.getBackupIds().get(1));
     cluster.saveReports("track", TRACK_COUNT);
     cluster.runUntilConverged(10_000);
     cluster.load =
@@ -50,6 +54,48 @@ class MirrorTest {
 
     assertResumedWithoutSeeding(1);
     assertThat(radio.dissemination.getRelayId()).isEqualTo(backup.id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 20, 30, 40, 50, 60, 80, 100, 150, 200, 400, 1_000})
+  void secondBackupContinuesWhenTheFirstIsLostAfterTheRelay(int intervalMillis) {
+    relay.isRunning = false;
+    cluster.runFor(intervalMillis);
+    backup.isRunning = false;
+    cluster.runFor(2_000);
+
+    cluster.stopLoadAndConverge(1_000);
+    assertThat(radio.getCount("picture_source_changes")).isEqualTo(FakeCluster.SHARD_COUNT);
+    assertThat(secondBackup.getCount("picture_mirrors_started")).isEqualTo(1);
+  }
+
+  @Test
+  void secondBackupRemovesTheRecordsThatOnlyItHasReceived() {
+    cluster.cutPaths.addAll(Set.of(Set.of(relay.id, backup.id), Set.of(relay.id, radio.id)));
+    cluster.runFor(2_000);
+    relay.isRunning = false;
+    backup.isRunning = false;
+
+    assertResumedWithoutSeeding(2);
+    assertThat(radio.dissemination.getRelayId()).isEqualTo(secondBackup.id);
+    assertThat(secondBackup.getCount("picture_mirrors_started")).isEqualTo(1);
+  }
+
+  @Test
+  void newBackupGetsTheCodecStateFromTheOtherBackup() {
+    backup.isRunning = false;
+    cluster.runFor(1_000);
+    cluster.posts.forEach(post -> post.senderIds.clear());
+    cluster.runFor(10_000);
+    List<Integer> backupIds = radio.dissemination.getBackupIds();
+    FakePost next = cluster.getPost(backupIds.get(1 - backupIds.indexOf(secondBackup.id)));
+    assertThat(next.senderIds).contains(secondBackup.id);
+
+    relay.isRunning = false;
+    secondBackup.isRunning = false;
+
+    assertResumedWithoutSeeding(1);
+    assertThat(radio.dissemination.getRelayId()).isEqualTo(next.id);
   }
 
   @Test
@@ -95,7 +141,7 @@ class MirrorTest {
     cluster.stalledIds.clear();
     cluster.runFor(3_000);
     assertThat(radio.dissemination.getRelayId()).isEqualTo(relay.id);
-    assertThat(relay.getCount("picture_mirrors_started")).isEqualTo(2);
+    assertThat(backup.getCount("picture_mirrors_started")).isEqualTo(2);
 
     relay.isRunning = false;
 

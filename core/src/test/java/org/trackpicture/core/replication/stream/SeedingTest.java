@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,8 +24,8 @@ import org.trackpicture.core.track.TrackState;
 class SeedingTest {
   private static final int TRACK_COUNT = 20_000;
 
-  private final FakeCluster cluster = FakeCluster.startWithCounts(5, 1);
-  private final FakePost radio = cluster.getPost(5);
+  private final FakeCluster cluster = FakeCluster.startWithCounts(6, 1);
+  private final FakePost radio = cluster.getPost(6);
   private final Random random = new Random(1);
   private long firstLoadByteCount;
 
@@ -63,14 +62,15 @@ class SeedingTest {
     return cluster.getPost(radio.dissemination.getRelayId());
   }
 
-  /** Cuts off the relay and the post that mirrors its stream. */
-  private void isolateRelayAndBackup(FakePost relay) {
-    cluster.isolatedIds.addAll(Set.of(relay.id, radio.dissemination.getBackupId()));
+  /** Cuts off the relay and the posts that mirror its stream. */
+  private void isolateRelayAndBackups() {
+    cluster.isolatedIds.addAll(radio.getRelayAndBackupIds());
   }
 
   @Test
-  void thirdRelayContinuesFromTheStatesThatTheRadioHolds() {
-    isolateRelayAndBackup(loadRadioAndGetRelay());
+  void fourthRelayContinuesFromTheStatesThatTheRadioHolds() {
+    loadRadioAndGetRelay();
+    isolateRelayAndBackups();
     cluster.runFor(2_000);
     long receivedByteCount = radio.receivedByteCount;
     cluster.runFor(3_000);
@@ -83,7 +83,7 @@ class SeedingTest {
   @Test
   void relayThatIsLostDuringTheExchangeIsReplacedAgain() {
     FakePost first = loadRadioAndGetRelay();
-    isolateRelayAndBackup(first);
+    isolateRelayAndBackups();
     cluster.runUntil(() -> radio.dissemination.getRelayId() != first.id, 10_000);
     cluster.runFor(FakeLinks.DELAY_MILLIS / 2);
     assertThat(getSeededCount()).isZero();

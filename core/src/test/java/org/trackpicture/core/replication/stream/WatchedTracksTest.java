@@ -38,8 +38,8 @@ class WatchedTracksTest {
   private static final TrackFilter AREA_FILTER =
       new TrackFilter(-9, -9, -1, -1, TrackFilter.ANY_VALUE_MASK, TrackFilter.ANY_VALUE_MASK, "");
 
-  private final FakeCluster cluster = FakeCluster.startWithCounts(5, 1);
-  private final FakePost radio = cluster.getPost(5);
+  private final FakeCluster cluster = FakeCluster.startWithCounts(6, 1);
+  private final FakePost radio = cluster.getPost(6);
   private final ArrayDeque<Update> unshownUpdates = new ArrayDeque<>();
   private long maxWatchedLagMillis;
   private boolean isBacklogBurst;
@@ -122,7 +122,7 @@ class WatchedTracksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 3})
   void watchedLagFallsAfterARelayChangeWhileALargePictureStaysBehind(int lostPostCount) {
     cluster.separatePairFromRelays(radio);
     cluster.saveReports("bulk", 120_000);
@@ -139,7 +139,7 @@ class WatchedTracksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 3})
   void tracksThatLeftFilterDuringRelayChangeDoNotWaitForBacklog(int lostPostCount) {
     radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
     showTracksInArea();
@@ -156,7 +156,7 @@ class WatchedTracksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,false", "1,true", "2,true"})
+  @CsvSource({"1,false", "1,true", "3,true"})
   void tracksThatLeftFilterDuringLongOutageDoNotWaitForBacklog(
       int lostPostCount, boolean isRelayRestarted) {
     radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
@@ -178,7 +178,7 @@ class WatchedTracksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
+  @ValueSource(ints = {0, 3})
   void tracksThatLeftNewFilterLongAgoDoNotWaitForBacklog(int lostPostCount) {
     TrackFilter oldFilter = FakeCluster.createPrefixFilter("old");
     radio.dissemination.setWatchedFilters(List.of(oldFilter));
@@ -251,14 +251,14 @@ class WatchedTracksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 3})
     void tracksThatLeftFilterDuringRelayChangeDoNotWaitForBacklog(int lostPostCount) {
       WatchedTracksTest.this.tracksThatLeftFilterDuringRelayChangeDoNotWaitForBacklog(
           lostPostCount);
     }
 
     @ParameterizedTest
-    @CsvSource({"1,false", "1,true", "2,false", "2,true"})
+    @CsvSource({"1,false", "1,true", "3,false", "3,true"})
     void tracksThatLeftFilterDuringLongOutageDoNotWaitForBacklog(
         int lostPostCount, boolean isRelayRestarted) {
       WatchedTracksTest.this.tracksThatLeftFilterDuringLongOutageDoNotWaitForBacklog(
@@ -266,9 +266,9 @@ class WatchedTracksTest {
     }
   }
 
-  /** Stops nothing, the relay, or its backup too. */
+  /** Stops nothing, the relay, or its backups too. */
   private void stopRelays(int count) {
-    IntStream.of(radio.dissemination.getRelayId(), radio.dissemination.getBackupId())
+    radio.getRelayAndBackupIds().stream()
         .limit(count)
         .forEach(postId -> cluster.getPost(postId).isRunning = false);
   }
