@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication.replica;
 
+import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.MutableState;
 import org.trackpicture.core.track.TrackState;
@@ -36,6 +37,7 @@ public final class ReplicaEntry extends MutableState {
 
   private boolean hasBeenAlert;
   private boolean isUndated;
+  private boolean isImported;
 
   public ReplicaEntry(int shard, int index, long serialNumber, TrackState state, long indexBound) {
     super(state);
@@ -56,6 +58,11 @@ public final class ReplicaEntry extends MutableState {
     return isUndated;
   }
 
+  /** Returns whether a federate is the reporting source. It saves a cache miss too. */
+  public boolean isImported() {
+    return isImported;
+  }
+
   /** Reads a field of each cache line that an update needs, and returns a meaningless value. */
   long prefetchFields() {
     return shard + getVersion() + getObservation().time() + (isRemoved ? 1 : 0);
@@ -73,6 +80,7 @@ public final class ReplicaEntry extends MutableState {
   private void cacheAttributes(Attributes attributes) {
     hasBeenAlert |= attributes.isAlert();
     isUndated = attributes.quality().isUndated();
+    isImported = Scope.isFederateSource(attributes.source());
   }
 
   /** Learns from the time between two observations. Missed reports weigh little. */

@@ -139,6 +139,11 @@ final class Backlog {
   private BitSet distantShards = new BitSet();
   private @Nullable ReplicaEntry[] entriesBySlot = {};
 
+  // By its index, an entry that waits as a creation, and its last group. In a large picture most
+  // updates are of such entries, and a lookup in the queue takes several cache misses.
+  private @Nullable ReplicaEntry[] creationsByIndex = {};
+  private byte[] creationGroupsByIndex = {};
+
   /**
    * Every change then waits equally long, which takes the fewest bits, in one sweep per priority.
    */
@@ -159,10 +164,27 @@ final class Backlog {
     Group group = getGroup(entry, priority);
     if (slot < 0 || entry.isDropped()) {
       group.queue.putIfAbsent(entry, sinceMillis);
+      if (entry.index >= creationsByIndex.length) {
+        creationsByIndex = Arrays.copyOf(creationsByIndex, entry.index + entry.index / 4 + 1);
+        creationGroupsByIndex = Arrays.copyOf(creationGroupsByIndex, creationsByIndex.length);
+      }
+      creationsByIndex[entry.index] = entry.isDropped() ? null : entry;
+      creationGroupsByIndex[entry.index] = (byte) group.index;
     } else {
       addPreview(entry, slot, priority, sinceMillis);
       group.savedSlots.addSlot(slot, sinceMillis);
     }
+  }
+
+  /**
+   * Returns true only if the live {@code entry} already waits as a creation of {@code priority}.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  boolean containsCreation(ReplicaEntry entry, Priority priority) {
+    return entry.index < creationsByIndex.length
+        && creationGroupsByIndex[entry.index] == getGroup(entry, priority).index
+        && creationsByIndex[entry.index] == entry
+        && !entry.isDropped();
   }
 
   /** Adds {@code entry} to a sweep, without counting its change as saved. */
@@ -194,6 +216,9 @@ final class Backlog {
   }
 
   void removeQueuedEntry(ReplicaEntry entry) {
+    if (entry.index < creationsByIndex.length) {
+      creationsByIndex[entry.index] = null;
+    }
     for (Group group : groups) {
       if (!group.queue.isEmpty()) {
         group.queue.remove(entry);

@@ -301,9 +301,7 @@ final class OutboundStream {
       // A track takes several times the bits before its shard is seeded.
       boolean isDeferred =
           (entry.isInBurst && !isRecovering)
-              || (priority == Priority.ROUTINE
-                  && !entry.hasBeenAlert()
-                  && Scope.isFederateSource(state.attributes().source()))
+              || (priority == Priority.ROUTINE && !entry.hasBeenAlert() && entry.isImported())
               || (subscription.state == Subscription.State.UNSEEDED && priority != Priority.NARROW);
       if (isDeferred) {
         priority = priority.toBulk();

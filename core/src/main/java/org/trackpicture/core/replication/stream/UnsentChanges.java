@@ -135,10 +135,10 @@ final class UnsentChanges {
   void addChange(ReplicaEntry entry, TrackState state, Priority priority, long nowMillis) {
     changeCount++;
     isCompacting |= priority.isBulk() || queue.size() == MAX_QUEUED_CHANGE_COUNT;
-    if (isCompacting) {
-      addEntry(entry, priority, nowMillis);
-    } else {
+    if (!isCompacting) {
       queue.add(new Change(entry, state, priority, nowMillis));
+    } else if (!backlog.containsCreation(entry, priority)) {
+      addEntry(entry, priority, nowMillis);
     }
   }
 
