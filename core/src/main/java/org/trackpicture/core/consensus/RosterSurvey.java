@@ -225,7 +225,7 @@ public final class RosterSurvey {
             .mapToObj(membership::getGrant)
             .filter(Objects::nonNull)
             .mapToInt(Grant::generation)
-            .reduce(recordLog.getMaxGeneration(), Math::max);
+            .reduce(recordLog.getStorage().getMaxGeneration(), Math::max);
     return Math.max(
         Math.max(reservedEra, Eras.getEra(membership.getRoster().version())) + 1,
         Eras.getEraAfterGeneration(maxGeneration));

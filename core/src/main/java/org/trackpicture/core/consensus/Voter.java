@@ -54,7 +54,7 @@ final class Voter {
     this.localPost = localPost;
     this.learner = learner;
     this.acceptanceListener = acceptanceListener;
-    isRolledBack = recordLog.getLogId() < 0;
+    isRolledBack = recordLog.getStorage().getLogId() < 0;
 
     messenger.registerHandler(Proposals.class, this::onProposals);
     messenger.registerHandler(StateQuery.class, this::onStateQuery);
@@ -94,10 +94,10 @@ final class Voter {
 
   byte[] encodeDiskIdentity() {
     // A checkpoint before the merge must keep the disk rolled back.
-    long logId = isRolledBack ? 0 : recordLog.getLogId();
+    long logId = isRolledBack ? 0 : recordLog.getStorage().getLogId();
     return RecordLog.encodeRecord(
         RecordType.DISK_IDENTITY,
-        new StoredIdentity(diskIdentity, recordLog.getStorageId(), logId));
+        new StoredIdentity(diskIdentity, recordLog.getStorage().getStorageId(), logId));
   }
 
   void restoreDiskIdentity(ByteReader reader) {
@@ -109,7 +109,7 @@ final class Voter {
     applyStoredIdentity(
         new StoredIdentity(
             DiskIdentity.readFormat3(reader),
-            reader.hasRemaining() ? reader.readSigned() : recordLog.getStorageId(),
+            reader.hasRemaining() ? reader.readSigned() : recordLog.getStorage().getStorageId(),
             reader.hasRemaining() ? reader.readSigned() : 0));
   }
 
@@ -117,9 +117,11 @@ final class Voter {
    * A copy can be of any age, so like an empty disk it is no evidence of what earlier runs stored.
    */
   private void applyStoredIdentity(StoredIdentity stored) {
-    isRolledBack = recordLog.getLogId() < 0 && stored.logId() != recordLog.getLogId();
+    isRolledBack =
+        recordLog.getStorage().getLogId() < 0
+            && stored.logId() != recordLog.getStorage().getLogId();
     diskIdentity =
-        stored.storageId() != recordLog.getStorageId() || isRolledBack
+        stored.storageId() != recordLog.getStorage().getStorageId() || isRolledBack
             ? new DiskIdentity(
                 DiskIdentity.EMPTY.firstIncarnationNumber(),
                 stored.identity().mergedRosterVersion(),

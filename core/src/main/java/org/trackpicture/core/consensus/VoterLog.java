@@ -55,7 +55,7 @@ final class VoterLog {
 
   /** {@code stateEncoder} returns records that hold the whole state, the last being the mark. */
   void runDueTasks(Supplier<List<byte[]>> stateEncoder) {
-    if (isWriting && recordLog.isVoterSnapshotSynced()) {
+    if (isWriting && recordLog.getStorage().isVoterSnapshotSynced()) {
       isWriting = false;
       completeActions(snapshotCount);
     }
@@ -66,7 +66,7 @@ final class VoterLog {
       snapshotCount = completedCount + actions.size();
       snapshotNumber++;
       recordLog.appendRecord(encodeMark());
-      recordLog.writeVoterSnapshot(stateEncoder.get());
+      recordLog.getStorage().writeVoterSnapshot(stateEncoder.get());
     }
   }
 
@@ -80,7 +80,7 @@ final class VoterLog {
 
   /** Returns the stored snapshot if the restored log is older, and appends it to the log. */
   List<byte[]> recoverSnapshot() {
-    List<byte[]> records = recordLog.getStoredVoterSnapshot();
+    List<byte[]> records = recordLog.getStorage().getStoredVoterSnapshot();
     if (records.isEmpty()) {
       return records;
     }

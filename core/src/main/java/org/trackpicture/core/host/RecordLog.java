@@ -1,7 +1,6 @@
 package org.trackpicture.core.host;
 
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.trackpicture.core.wire.ByteWriter;
@@ -74,36 +73,9 @@ public final class RecordLog {
     return !appends.isIdle();
   }
 
-  /** See {@link Storage#writeVoterSnapshot}. */
-  public void writeVoterSnapshot(List<byte[]> records) {
-    storage.writeVoterSnapshot(records);
-  }
-
-  public boolean isVoterSnapshotSynced() {
-    return storage.isVoterSnapshotSynced();
-  }
-
-  public List<byte[]> getStoredVoterSnapshot() {
-    return storage.getStoredVoterSnapshot();
-  }
-
-  /** See {@link Storage#getStorageId}. */
-  public long getStorageId() {
-    return storage.getStorageId();
-  }
-
-  /** See {@link Storage#getLogId}. */
-  public long getLogId() {
-    return storage.getLogId();
-  }
-
-  /** See {@link Storage#recordGeneration}. */
-  public void recordGeneration(int generation) {
-    storage.recordGeneration(generation);
-  }
-
-  public int getMaxGeneration() {
-    return storage.getMaxGeneration();
+  /** Returns the storage for what it keeps apart from the records, such as its ids. */
+  public Storage getStorage() {
+    return storage;
   }
 
   private void countRecord() {

@@ -37,14 +37,14 @@ public final class CleanStops {
         RecordType.CLEAN_STOPS,
         writer ->
             writer
-                .writeSigned(recordLog.getLogId())
+                .writeSigned(recordLog.getStorage().getLogId())
                 .writeList(incarnationNumbers, (number, output) -> output.writeUnsigned(number)));
   }
 
   /** After a rollback, a later run can have ended the epochs that the stops would resume. */
   public void restoreRecord(ByteReader reader) {
     incarnationNumbers.clear();
-    if (reader.readSigned() == recordLog.getLogId()) {
+    if (reader.readSigned() == recordLog.getStorage().getLogId()) {
       incarnationNumbers.addAll(reader.readList(ByteReader::readUnsigned));
     }
   }

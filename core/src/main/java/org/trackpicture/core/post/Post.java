@@ -31,7 +31,6 @@ import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.host.TimeBase;
-import org.trackpicture.core.host.Workers;
 import org.trackpicture.core.ingress.ForwardReceiver;
 import org.trackpicture.core.ingress.Ingress;
 import org.trackpicture.core.link.Channel;
@@ -267,13 +266,9 @@ public final class Post {
     links.onPeerMoved(peerId);
   }
 
-  /** Reports that the host had no time to pass on every datagram that has arrived. */
-  public void onReceiveBacklog() {
+  /** Reports that datagrams wait in the host, and the age of the oldest. */
+  public void onReceiveBacklog(long inputDelayMillis) {
     links.onReceiveBacklog();
-  }
-
-  /** Reports the age of the oldest datagram that waits in the host, or 0 if none does. */
-  public void recordInputDelay(long inputDelayMillis) {
     membership.getSelfAssessment().recordInputDelay(inputDelayMillis);
   }
 
@@ -358,11 +353,6 @@ public final class Post {
    */
   public void setMaxTrackCount(int maxTrackCount) {
     statusReporter.setMaxTrackCount(maxTrackCount);
-  }
-
-  /** Sets the workers that decode a backlog. By default the calling thread does. */
-  public void setWorkers(Workers workers) {
-    dissemination.getLogs().setWorkers(workers);
   }
 
   /** Calls {@code onResult} once, within 15 s. */
@@ -493,7 +483,7 @@ public final class Post {
 
   private void applyGrant(Grant grant) {
     host.listener().onGrant(grant);
-    recordLog.recordGeneration(grant.generation());
+    host.storage().recordGeneration(grant.generation());
     ownership.onGrant(grant);
     ingress.onGrant();
   }

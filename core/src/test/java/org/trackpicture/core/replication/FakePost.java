@@ -53,6 +53,7 @@ public final class FakePost implements ClusterView, PictureListener {
   public double downlinkFreeMillis;
   public long receivedByteCount;
   public int compactedStepCount;
+  public int parallelRoundCount;
   public Runnable onShown = () -> {};
 
   public FakePost(FakeCluster cluster, int id, int linkKbps) {
@@ -71,7 +72,18 @@ public final class FakePost implements ClusterView, PictureListener {
     dissemination =
         new Dissemination(
             cluster,
-            Background.INLINE,
+            new Background() {
+              @Override
+              public void runTask(Runnable computation, Runnable onCompletion) {
+                Background.INLINE.runTask(computation, onCompletion);
+              }
+
+              @Override
+              public void runInParallel(List<? extends Runnable> tasks) {
+                parallelRoundCount++;
+                tasks.parallelStream().forEach(Runnable::run);
+              }
+            },
             new SplittableRandom(id),
             counters,
             cluster.settings,

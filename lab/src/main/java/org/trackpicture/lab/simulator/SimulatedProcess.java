@@ -259,8 +259,7 @@ final class SimulatedProcess {
 
     for (int count = 0; !isStopped && !queuedInputs.isEmpty(); count++) {
       if (isLimited && count == MAX_INPUTS_PER_POLL) {
-        post.onReceiveBacklog();
-        post.recordInputDelay(scheduler.getMillis() - queuedInputs.getFirst().queuedAtMillis());
+        post.onReceiveBacklog(scheduler.getMillis() - queuedInputs.getFirst().queuedAtMillis());
         return;
       }
       queuedInputs.remove().handler().run();

@@ -13,7 +13,7 @@ class SlowMemberTest {
       ScriptedCluster script, long durationMillis, Map<Machine, Integer> delaysMillis) {
     for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
       delaysMillis.forEach(
-          (machine, delayMillis) -> machine.getProcess().getPost().recordInputDelay(delayMillis));
+          (machine, delayMillis) -> machine.getProcess().getPost().onReceiveBacklog(delayMillis));
       script.runForMillis(10);
     }
   }

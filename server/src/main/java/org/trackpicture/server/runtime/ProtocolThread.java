@@ -119,9 +119,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
 
   void startThread() {
     // Under pressure, more threads would only take the time of this one.
-    post.setWorkers(
-        tasks ->
-            (getSlowdown() > 1 ? tasks.stream() : tasks.parallelStream()).forEach(Runnable::run));
+    devices.background().setParallelCondition(() -> getSlowdown() <= 1);
     watchdog.startThread();
     thread.start();
   }
@@ -339,9 +337,8 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
       post.learnRoster(receivedRoster);
     }
     if (devices.transport().hasBacklog()) {
-      post.onReceiveBacklog();
+      post.onReceiveBacklog(devices.transport().getBacklogMillis());
     }
-    post.recordInputDelay(devices.transport().getBacklogMillis());
     post.runDueTasks();
     devices.storage().endPauseIfDue();
     iterationListener.run();

@@ -5,9 +5,9 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.TimeBase;
-import org.trackpicture.core.host.Workers;
 
 /**
  * The logs whose received entries wait for the processor. Decoding is a post's largest work. A
@@ -33,14 +33,14 @@ final class ApplyQueue {
       new PriorityQueue<>(Comparator.comparingLong(Turn::sinceMillis));
 
   private final BitSet queuedShards = new BitSet();
-  private Workers workers = Workers.SEQUENTIAL;
+  private final Background background;
   private boolean hasBacklog;
 
   /** A round cannot be interrupted, so it shrinks while the post lacks processor time. */
   private int roundBytes = BYTES_PER_ROUND;
 
-  void setWorkers(Workers workers) {
-    this.workers = workers;
+  ApplyQueue(Background background) {
+    this.background = background;
   }
 
   /** Returns whether the last time slice has left entries unapplied. */
@@ -87,7 +87,7 @@ final class ApplyQueue {
       tasks.add(task);
       byteCount += task.getByteCount();
     }
-    (byteCount < BYTES_PER_ROUND ? Workers.SEQUENTIAL : workers).runTasks(tasks);
+    (byteCount < BYTES_PER_ROUND ? Background.INLINE : background).runInParallel(tasks);
     for (int index = 0; index < tasks.size(); index++) {
       servedLogs.get(index).applyDecodedEntries(tasks.get(index));
       if (tasks.get(index).getByteCount() >= factor * BYTES_PER_TURN) {

@@ -11,7 +11,6 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
-import org.trackpicture.core.host.Workers;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.replication.channel.Previews;
@@ -31,7 +30,7 @@ public final class LogReplication {
   private final Links links;
   private final ClusterView view;
   private final List<ReplicatedLog> logs;
-  private final ApplyQueue applyQueue = new ApplyQueue();
+  private final ApplyQueue applyQueue;
   private final LogFollower follower;
   private final LogServer server;
   private final LogRates rates;
@@ -58,6 +57,7 @@ public final class LogReplication {
     this.counters = counters;
     this.links = links;
     this.view = view;
+    applyQueue = new ApplyQueue(background);
     logs =
         IntStream.range(0, replica.getShardCount())
             .mapToObj(shard -> new ReplicatedLog(clock, counters, settings, view, replica, shard))
@@ -253,10 +253,6 @@ public final class LogReplication {
   public void onSessionReset(int peerId) {
     server.removeSessions(otherId -> otherId == peerId);
     follower.onSessionReset(peerId);
-  }
-
-  public void setWorkers(Workers workers) {
-    applyQueue.setWorkers(workers);
   }
 
   /** Applies received entries for one time slice. */

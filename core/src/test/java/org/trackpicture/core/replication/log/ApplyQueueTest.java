@@ -19,21 +19,24 @@ class ApplyQueueTest {
   @Test
   void backlogIsAppliedInTimeSlicesAndNotWhileMessagesAreReceived() {
     receiveBacklog(1, 500);
-    AtomicInteger parallelRoundCount = new AtomicInteger();
-    follower
-        .dissemination
-        .getLogs()
-        .setWorkers(
-            tasks -> {
-              parallelRoundCount.incrementAndGet();
-              tasks.parallelStream().forEach(Runnable::run);
-            });
 
     follower.runDueTasks();
 
     assertThat(follower.shownById.size()).isBetween(1_500, 3_000);
-    assertThat(parallelRoundCount).hasPositiveValue();
+    assertThat(follower.parallelRoundCount).isPositive();
     cluster.stopLoadAndConverge(1_000);
+  }
+
+  @Test
+  void slowPostShortensItsRounds() {
+    receiveBacklog(1, 500);
+    follower.onShown = () -> cluster.nowMillis++;
+    follower.runDueTasks();
+    int firstCount = follower.shownById.size();
+
+    follower.dissemination.getLogs().applyReceivedEntries();
+
+    assertThat(follower.shownById.size() - firstCount).isBetween(1, firstCount / 2);
   }
 
   @ParameterizedTest
