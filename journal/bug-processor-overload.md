@@ -62,5 +62,5 @@ has the warm-up.
 
 **Shedding, and one processor.** [overload.md](overload.md#degrading-under-a-quota) has the later work. No result was missing in 14 full-size runs, nine of them
 `cold-start`, nor in three runs of four posts in which one had a twentieth of a core; the slowest result took 4.8 s. A collection under such a quota can still
-outlast the deadline. `cold-start` stalls for 15 s, so the issue stays open. Both simulator tests still fail, because the simulated host has neither the server's
+outlast the deadline. `cold-start` [now passes](cold-start.md#the-warm-up-must-finish), but posts without a warm-up still stall, so the issue stays open. Both simulator tests still fail, because the simulated host has neither the server's
 input queue nor its timer.

@@ -65,3 +65,39 @@ not separate its effect from the host's: on the only quiet pair, 28% of `cold-st
 posts, it made the protocol thread 8% slower. It was not taken.
 
 Question for a machine with 32 cores: does `cold-start` meet its targets once the posts can read their quota? [overload.md](overload.md) has the answer.
+
+## The warm-up must finish
+
+Problem: `cold-start` still failed 22% of its reports. In that run's first 15 s of load, a fast post's half core went to the protocol (0.14), HTTP (0.085), the
+collector (0.10), C1 (0.05), C2 (0.03), the fan-out (0.03) and the history (0.02). Single iterations took 300 to 730 ms, datagrams waited 1.3 s, and the posts
+therefore counted as impaired. The takeovers and their copies followed from that, after 8 s; no move came before them.
+
+The cause was earlier. The warm-up had spent 20 of its 50 s on its setup, and had then run 160 rounds, so code that runs once per request or batch never reached C2.
+On five free cores it ends by itself after 26 s, with 4,200 C2 compilations that take 25 s. C2's log has no dominant method: the ten largest take 8%, and
+recompilations a fifth. Among 24 starting posts, each had got about half of the necessary processor time when the limit ended it.
+
+| Change | Its own gain |
+| --- | --- |
+| The limit is 85 s instead of 50. Among 24 posts on 32 cores, the warm-up now ends by itself after 70 to 73 s. | 60,000 to 66,000 updates instead of 7,700 to 10,500, together with the next three rows |
+| The real post polls every 20 ms while it is unready | Not separated; its idle polls had taken 6 of 55 s |
+| C1 has its default thresholds again | After 45 s on one core, 3,552 methods of C2 instead of 3,103; 8 MiB less |
+| A queued compilation stays for 2 s without a call, instead of 50 ms | 3,224 instead of 3,103, which is within the noise |
+| `ApplyQueue` shrinks its rounds while one takes over 100 ms | Not separated |
+| Under pressure, a marking awaits up to five times as much garbage | Not separated |
+
+The lower C1 thresholds were meant for posts without a warm-up. Five such posts, started under load on five cores, failed 33 and 50% of the first 18 s with them,
+and 20 and 45% without.
+
+One run with seed 5 for 60 s, on 32 cores of which the host withheld 9%. Four posts had a profiler:
+
+| | Before, 120 s | `677b9899` | Target |
+| --- | --- | --- | --- |
+| Failed reports | 22% | 0.003% | 1% |
+| Longest stall | 15 s | 1.5 s | 5 s |
+| False takeovers during the load | 31 | 0 | 0 |
+| Fast p99 | 21 s | 4.1 s | |
+
+The lab counted 51 false takeovers in that run. All came after the load, and the first one 0.9 s into the full collections of a heap dump of four posts.
+
+**The cost** is that a new cluster whose posts share processors is ready 20 s later. **What remains:** the warm-up is what meets the target. A post without one, in a
+roster of under 12 posts or after a restart, still stalls shards for 7 to 10 s when a full load meets it on less than a core. Radios need most of a minute for the first picture.

@@ -113,3 +113,8 @@ post for 0.6 s or more. A dirty set now keeps versions in one small array per 64
 
 The post now sends 1.1 GB/s with 3.1 cores. Reports wait longer meanwhile, probably because they share the event loops with those writes.
 A single read takes as long as before: 263 to 302 ms as JSON, and 185 ms as WebSocket records against 120 to 149 on the quiet machine.
+
+## A cycle that follows the frames
+
+A radio gets a frame about every 37 ms, and its cycle of 29 ms added 15 ms to each on average. After a cycle without a step, the end of the protocol's iteration now
+starts the next one at once. That needs no additional write. The gain is calculated, and too small for a full-size run to show. At fast posts no cycle is empty.

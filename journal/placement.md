@@ -145,6 +145,16 @@ The last row made three of the long trials 1.7 to 2.1 s slower, so its second ha
 - `lab simulate --liveness` fails 1 of the seeds 8,001 to 8,300. In seed 8,194, a standby that reaches only radios wins its shard 1.6 s after
   the fault, and keeps it. That seed failed before these changes too.
 
+## The radios' first relays
+
+In each of two full-size `brigade` runs, two radios chose the same relay at the start, and the holder's discount kept them there. That post, or one with two mirrors,
+was the busiest: 0.74 core against 0.67 with one stream and one mirror. The order that separates simultaneous choices applied only to equal costs, and the
+measured delays and shares always differ a little.
+
+- **A lower discount at a shared relay** separated them after about 6 s. Each such move copied a codec state, which a test of the cold start rightly noticed. Rejected.
+- **Chosen:** a first choice counts only the class of delay and the number of radios. All eight relays then differed in five simulated starts and in a real one.
+  Among relays, a radio looks for its backup after its own relay, so that the last radio is not left with a post that has a mirror already.
+
 ## What remains
 
 - `gray-failures`, seeds 101 and 102: 0.03% of the healthy posts' reports failed, and saved-to-shown p99 was 0.7 s. But in 4 of 36 faults, a

@@ -45,3 +45,7 @@ reports/s used 0.042 core with at least 4 ms between fsyncs, 0.028 with 8 ms and
 
 At brigade load the log thread takes 0.024 core. An interval of 16 ms saved 0.006 core in one side-by-side run, and was not taken
 for its latency.
+
+The interval of 8 ms was not aligned with the protocol's iterations, so a record waited 4 ms on average. A sync now starts at the end of the first iteration after
+10 ms, which by calculation gives the same wait with a third fewer syncs. Each batch wakes the log thread seven times, since both files need their data, their
+inode and a flush. The position cannot share the frame's sync, because it must never be durable before the frame.
