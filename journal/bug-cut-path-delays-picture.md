@@ -57,4 +57,9 @@ substitute while a partner is reached only indirectly. The other simulator tests
 2.5 s behind: a replaced first standby whose successor did not hear it. Such a post now has a substitute until its successor's first claim, and the case passes with its bound unchanged.
 
 **An owner without both standbys.** On seven real posts that shared three cores, a geostationary owner that was cut from both standbys, but from no other post, delayed updates by up to 6.8 s
-and stalled its shards for up to 6.2 s. That is one run with three cuts, and no test has it yet.
+and stalled its shards for up to 6.2 s. That is one run with three cuts.
+
+The same links in the simulator stalled for 4.8 s. Both ends of each cut propose. The owner's prepare phase, which starts when its standbys are overdue, defeated the
+standby's first ballot. The standby then prepared again at once, as soon as the nearest voter had rejected it, and so defeated the owner's accept request by 30 ms.
+A rejected first ballot now waits a quarter of the retry interval. The stall is 3.6 s with six seeds (`StallLimitTest.ownerIsCutFromBothStandbys`), and was not measured
+again on real posts. Delaying the owner's prepare phase would also work, but costs every double loss 0.4 s.

@@ -35,6 +35,23 @@ All figures are simulated. At full scale, the second double loss of a shortened 
 `PartnerMonitor` now gives the verdict on a peer, and `Placement` decides whether another post can do its work. `MemberHealth` is gone, and
 eight time constants follow from others.
 
+## A candidate that notifies the followers
+
+The fast p99 of `brigade` had risen from 1.08 s to 1.14 to 1.29 s, and the stalls of the loss were blamed. A simulated trace counted the reports whose result took
+over 1.4 s, in seconds of the whole load. The takeover delayed 0.26, **the restoration of the third members 0.29**, and the post's return 0.15. A p99 over 120 s allows 1.2 in all.
+The gate is closed for 1.5 s, and each entry then takes one more hop: from the candidate to the first standby.
+
+A pair's followers have an unused slot for a second standby's notice. The candidate now fills it, and the standby sends them its own notice without waiting. Only the
+results still take the additional hop. In `ReplicaGroupTest`, 27 of 100 updates took a follower over 0.8 s, and now at most 6 do, at the change of epoch. `group.pml -DPAIR` has the rule.
+A move within a group of three would need a third slot, and keeps the hop.
+
+A radio now restores its third member only 5 s after a standby's loss. In `double-loss`, that copy had taken the first second of its uplink to the new relay, while 460 reports waited.
+
+| Calculated and not built | Gain | Why not |
+| --- | --- | --- |
+| Send the accept request when a member is overdue, for each voter to accept after its own timeout. | 0.3 s of an owner's or a first standby's loss | It removes only 0.06 of the 0.7 above, and each false suspicion uses up the first ballot. |
+| The first ballot needs one partner's acceptance, so that both partners' promises replace a prepare phase. | One hop of a second standby's loss | It changes the quorums of Paxos, for 0.02 of the 0.7. |
+
 ## Defects found while building it
 
 | Found by | Defect |

@@ -130,15 +130,14 @@ public final class PlacementPlanner {
     ClusterState present = describeCluster(relayId);
     updatePlan(present);
     List<Candidate> posts = new ArrayList<>(present.posts());
-    localPost.getPeerIds().stream()
-        .filter(peerId -> posts.get(peerId).keepsRoles() && hasMissedHeartbeats(peerId))
-        .forEach(peerId -> posts.set(peerId, posts.get(peerId).withHealth(Health.CATCHING_UP)));
-    localPost.getPeerIds().stream()
-        .filter(
-            peerId ->
-                posts.get(peerId).keepsRoles()
-                    && membership.getSelfAssessment().isPeerLinkOverflowing(peerId))
-        .forEach(peerId -> posts.set(peerId, posts.get(peerId).withHealth(Health.IMPAIRED)));
+    for (int peerId : localPost.getPeerIds()) {
+      Candidate post = posts.get(peerId);
+      if (post.keepsRoles() && membership.getSelfAssessment().isPeerLinkOverflowing(peerId)) {
+        posts.set(peerId, post.withHealth(Health.IMPAIRED));
+      } else if (post.keepsRoles() && hasMissedHeartbeats(peerId)) {
+        posts.set(peerId, post.withHealth(Health.CATCHING_UP));
+      }
+    }
     excludedIds.forEach(
         postId -> posts.set(postId, posts.get(postId).withHealth(Health.UNAVAILABLE)));
     if (plan.ownerIds().get(shard) == localId && posts.equals(present.posts())) {
@@ -156,14 +155,15 @@ public final class PlacementPlanner {
                     && !hasMissedHeartbeats(id))
         .forEach(groupIds::add);
     shards.set(shard, createDemand(demand.homeId(), groupIds, demand.updatesPerSecond(), true));
-    return PlacementPolicy.computePlan(
-            new ClusterState(
-                posts,
-                shards,
-                present.radiosAreQuorum(),
-                present.standbyCount(),
-                present.streamSubscriberIds()))
-        .getStandbyIds(shard);
+    return PlacementPolicy.selectStandbys(
+        new ClusterState(
+            posts,
+            shards,
+            present.radiosAreQuorum(),
+            present.standbyCount(),
+            present.streamSubscriberIds()),
+        plan,
+        shard);
   }
 
   /** A post that is cut off together with a partner is suspected only after a longer timeout. */
@@ -251,7 +251,8 @@ public final class PlacementPlanner {
                   .filter(Objects::nonNull)
                   .collect(Collectors.toSet()),
               roster.isMember(relayId) ? relayId : NO_POST,
-              post.site()));
+              post.site(),
+              !post.backupBearers().isEmpty() && roster.hasRadioQuorumWithBackups()));
     }
     List<ShardDemand> shards =
         IntStream.range(0, settings.getShardCount())

@@ -10,22 +10,34 @@ import org.trackpicture.core.messaging.SentAs;
 final class ConsensusMessages {
   private ConsensusMessages() {}
 
-  /**
-   * A prepare request if {@code voteState} has no accepted value, otherwise an accept request.
-   *
-   * @param previous the decision of the preceding instance, which the voter stores before it votes
-   */
-  record Proposal(VoteState voteState, @Nullable Decree previous) {}
-
   @SentAs(MessageType.PROPOSALS)
-  record Proposals(int rosterVersion, long incarnationDigest, List<Proposal> proposals)
+  record Proposals(
+      int rosterVersion, long incarnationDigest, long proposerNumber, List<Proposal> proposals)
       implements Message {}
 
+  /** The voter's state is exactly the {@link Proposal} with these numbers. */
+  record Vote(int register, int instance, int round, boolean hasValue) {
+    static Vote fromRequest(VoteState request) {
+      return new Vote(
+          request.register(),
+          request.instance(),
+          request.promised().round(),
+          request.accepted() != null);
+    }
+  }
+
   /**
-   * A voter's durable vote states after it handled {@link Proposals}, and its incarnation vector.
+   * A voter's durable state after it handled {@link Proposals}, and its incarnation vector.
+   *
+   * @param voteStates those that differ from their request
    */
   @SentAs(MessageType.VOTES)
-  record Votes(int rosterVersion, KnownIncarnations incarnations, List<VoteState> voteStates)
+  record Votes(
+      int rosterVersion,
+      KnownIncarnations incarnations,
+      long proposerNumber,
+      List<Vote> votes,
+      List<VoteState> voteStates)
       implements Message {}
 
   /** A hash of the sender's decided instances. */

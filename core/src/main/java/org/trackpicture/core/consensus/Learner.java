@@ -47,6 +47,7 @@ final class Learner {
   private final Map<Integer, Long> receivedDigests = new HashMap<>();
   private final BitSet unqueriedRadioIds = new BitSet();
   private final long[] pairHashes;
+  private final long[] learnedAtMillis;
   private Consumer<Roster> rosterConflictListener = roster -> {};
   private long rosterHash;
   private long digest;
@@ -67,6 +68,7 @@ final class Learner {
     this.decisionListener = decisionListener;
     decisions = new Decree[Decree.getRegister(settings.getShardCount())];
     pairHashes = new long[decisions.length];
+    learnedAtMillis = new long[decisions.length];
     messenger.registerHandler(
         MessageType.DECISION, Decree::readFrom, (senderId, decree) -> onDecision(decree));
     messenger.registerHandler(DecisionDigest.class, this::onDigest);
@@ -148,6 +150,11 @@ final class Learner {
     return (difference & hashMask) != 0 && (difference & INSTANCE_HASH_MASK) == 0;
   }
 
+  /** Returns whether the decision of {@code register} can still be on its way to other posts. */
+  boolean isRecent(int register) {
+    return clock.getMonotonicMillis() - learnedAtMillis[register] < TimeBase.VOTE_BOUND_MILLIS;
+  }
+
   int getDecidedInstance(int register) {
     Decree decision = getDecision(register);
     return decision == null ? 0 : decision.instance();
@@ -221,6 +228,7 @@ final class Learner {
             | (rosterHash & ROSTER_HASH_MASK)
             | (pairHash & PAIR_HASH_MASK);
     lastDecisionMillis = clock.getMonotonicMillis();
+    learnedAtMillis[decree.register()] = lastDecisionMillis;
     decisionListener.accept(decree);
   }
 

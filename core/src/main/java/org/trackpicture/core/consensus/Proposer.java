@@ -13,8 +13,8 @@ import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Roster;
-import org.trackpicture.core.consensus.ConsensusMessages.Proposal;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposals;
+import org.trackpicture.core.consensus.ConsensusMessages.Vote;
 import org.trackpicture.core.consensus.ConsensusMessages.Votes;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.TimeBase;
@@ -143,9 +143,10 @@ public final class Proposer {
     Map<Integer, List<Proposal>> proposalsByVoter = new TreeMap<>();
     for (Attempt attempt : attempts.values()) {
       boolean isDue = !attempt.isSuspended && clock.getMonotonicMillis() >= attempt.dueMillis;
-      if (attempt.phase == Phase.BACKING_OFF
-          ? isDue
-          : attempt.rosterVersion != localPost.getRoster().version()) {
+      boolean isObsolete =
+          attempt.rosterVersion != localPost.getRoster().version()
+              || !attempt.request.promised().proposer().equals(localPost.getIncarnation());
+      if (attempt.phase == Phase.BACKING_OFF ? isDue : isObsolete) {
         startPhase(attempt, new Ballot(++attempt.highestRound, localPost.getIncarnation()), null);
       }
       if ((attempt.phase == Phase.PREPARING || attempt.phase == Phase.ACCEPTING)
@@ -154,11 +155,12 @@ public final class Proposer {
       }
     }
     if (!proposalsByVoter.isEmpty()) {
+      int version = localPost.getRoster().version();
       long digest = KnownIncarnations.computeDigest(localPost);
+      long number = localPost.getIncarnation().number();
       proposalsByVoter.forEach(
           (voterId, proposals) ->
-              messenger.sendToMember(
-                  voterId, new Proposals(localPost.getRoster().version(), digest, proposals)));
+              messenger.sendToMember(voterId, new Proposals(version, digest, number, proposals)));
     }
   }
 
@@ -191,10 +193,15 @@ public final class Proposer {
     attempt.askedVoterIds.clear();
   }
 
-  /** Channels are reliable, so a repetition serves only voters that restarted or could not vote. */
+  /**
+   * Channels are reliable, so a repetition serves only voters that restarted or could not vote. A
+   * path with a radio gets a brief request if its voter should know the previous decision.
+   */
   private void addProposals(Attempt attempt, Map<Integer, List<Proposal>> proposalsByVoter) {
-    Proposal proposal =
-        new Proposal(attempt.request, learner.getDecision(attempt.request.register()));
+    int register = attempt.request.register();
+    Decree previous = learner.getDecision(register);
+    Proposal whole = Proposal.fromRequest(attempt.request, previous, false);
+    Proposal brief = Proposal.fromRequest(attempt.request, previous, !learner.isRecent(register));
     attempt.needsAllVoters |= !attempt.askedVoterIds.isEmpty();
     IntPredicate isSelected =
         attempt.needsAllVoters ? voterId -> true : voterSelector.selectFirstVoters();
@@ -204,9 +211,12 @@ public final class Proposer {
           && isSelected.test(voterId)
           && !hasVoted(attempt, voterId)
           && (!attempt.askedVoterIds.get(voterId) || membership.isReachable(voterId))) {
+        boolean isBrief = membership.hasRadioEnd(voterId) && !attempt.askedVoterIds.get(voterId);
         attempt.askedVoterIds.set(voterId);
         if (attempt.needsAllVoters || !voterSelector.isLostFastVoter(voterId)) {
-          proposalsByVoter.computeIfAbsent(voterId, unused -> new ArrayList<>()).add(proposal);
+          proposalsByVoter
+              .computeIfAbsent(voterId, unused -> new ArrayList<>())
+              .add(isBrief ? brief : whole);
         }
       }
     }
@@ -216,7 +226,16 @@ public final class Proposer {
 
   private void onVotes(int senderId, Votes message) {
     localPost.mergeIncarnations(message.incarnations().numbers());
-    for (VoteState voteState : message.voteStates()) {
+    List<VoteState> voteStates = new ArrayList<>(message.voteStates());
+    for (Vote vote : message.votes()) {
+      Attempt attempt = attempts.get(vote.register());
+      if (attempt != null
+          && Vote.fromRequest(attempt.request).equals(vote)
+          && attempt.request.promised().proposer().number() == message.proposerNumber()) {
+        voteStates.add(attempt.request);
+      }
+    }
+    for (VoteState voteState : voteStates) {
       Attempt attempt = attempts.get(voteState.register());
       if (attempt != null
           && attempt.request.instance() == voteState.instance()
@@ -238,13 +257,15 @@ public final class Proposer {
       attempt.phase = Phase.BACKING_OFF;
       attempt.isSuspended = attempt.ownValue == null;
       long retryMillis = getRetryMillis();
-      // The first ballot is a takeover, so its competitor is probably the owner that has just died.
       // The local voter's first rejection is usually for a ballot that was abandoned long ago.
       boolean isStale = voter.postId() == localPost.getPostId() && attempt.rejectionCount == 1;
+      // The first ballot's rival has begun earlier, so its accept request is about to leave.
       long backoffMillis =
-          (ballot.round() == 0 || isStale)
+          isStale
               ? 0
-              : retryMillis / 2 + random.nextLong(retryMillis * attempt.rejectionCount);
+              : ballot.round() == 0
+                  ? retryMillis / 4
+                  : retryMillis / 2 + random.nextLong(retryMillis * attempt.rejectionCount);
       attempt.dueMillis = clock.getMonotonicMillis() + backoffMillis;
     } else if (voteState.promised().equals(ballot)
         && (attempt.phase == Phase.PREPARING || hasAcceptedBallot)) {

@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Roster;
-import org.trackpicture.core.consensus.ConsensusMessages.Proposal;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposals;
 import org.trackpicture.core.consensus.ConsensusMessages.StateAnswer;
 import org.trackpicture.core.consensus.ConsensusMessages.StateQuery;
+import org.trackpicture.core.consensus.ConsensusMessages.Vote;
 import org.trackpicture.core.consensus.ConsensusMessages.Votes;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.RecordLog;
@@ -168,25 +168,32 @@ final class Voter {
         || !learner.reconcileRoster(senderId, message.rosterVersion())) {
       return;
     }
-    List<VoteState> votes = new ArrayList<>();
-    for (Proposal proposal : message.proposals()) {
-      if (proposal.previous() != null) {
-        learner.learnDecision(proposal.previous());
-      }
-      VoteState requested = proposal.voteState();
-      Decree decision = learner.getDecision(requested.register());
-      if (decision != null && decision.instance() >= requested.instance()) {
-        counters.incrementCounter("stale_epoch_rejections");
-        messenger.sendToMember(senderId, decision);
-      } else if (canVote(requested.register(), message.rosterVersion())) {
-        votes.add(castVote(requested));
-      }
-    }
+    Incarnation proposer = new Incarnation(senderId, message.proposerNumber());
     Votes answer =
         new Votes(
             message.rosterVersion(),
             KnownIncarnations.createAnswer(localPost, senderId, message.incarnationDigest()),
-            votes);
+            proposer.number(),
+            new ArrayList<>(),
+            new ArrayList<>());
+    for (Proposal proposal : message.proposals()) {
+      if (proposal.previous() != null) {
+        learner.learnDecision(proposal.previous());
+      }
+      Decree decision = learner.getDecision(proposal.register());
+      VoteState requested = proposal.toRequest(proposer, decision);
+      if (decision != null && decision.instance() >= proposal.instance()) {
+        counters.incrementCounter("stale_epoch_rejections");
+        messenger.sendToMember(senderId, decision);
+      } else if (requested != null && canVote(requested.register(), message.rosterVersion())) {
+        VoteState state = castVote(requested);
+        if (state.isSameAs(requested)) {
+          answer.votes().add(Vote.fromRequest(requested));
+        } else {
+          answer.voteStates().add(state);
+        }
+      }
+    }
     voterLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
   }
 

@@ -150,6 +150,14 @@ final class CandidateCopies {
         new CopyAcknowledgement(grant.shard(), grant.epoch(), grant.owner().number(), position));
   }
 
+  /**
+   * Returns whether the followers get a notice from the candidate, and one from the standby that
+   * does not wait for it. The gate then delays only the results, and not the picture.
+   */
+  static boolean actsAsSecondStandby(Grant grant, List<Integer> gateIds) {
+    return grant.standbys().size() == 1 && gateIds.size() == 1;
+  }
+
   /** Returns the candidates for which a new entry waits. */
   List<Integer> getGateIds() {
     return gatePosition == null ? List.of() : List.copyOf(copiesByPost.keySet());
@@ -211,11 +219,7 @@ final class CandidateCopies {
   void onBatchStored(LogPosition previous, LogBatch batch, List<Integer> tags) {
     for (Copy copy : copiesByPost.values()) {
       awaitAcknowledgement(copy);
-      int gateId =
-          gatePosition == null
-              ? Placement.NO_POST
-              : Objects.requireNonNull(grant).standby().postId();
-      sender.sendBatch(copy.candidate.postId(), previous, batch, tags, gateId);
+      sender.sendBatch(copy.candidate.postId(), previous, batch, tags, getGateIds());
     }
   }
 

@@ -105,7 +105,7 @@ final class GrantProposer {
   /**
    * Returns the holder of the highest ballot, which needs no prepare phase, or else the nearest of
    * {@code usableMembers} and {@code candidates}. A vote fills a radio's link, so a radio comes
-   * last, unless saving waits for the vote and the radios are the quorum.
+   * last. If saving waits for a quorum of radios, the first of those posts is as near as any.
    */
   Incarnation selectRunner(
       List<Incarnation> usableMembers, List<Incarnation> candidates, boolean isUrgent) {
@@ -116,7 +116,7 @@ final class GrantProposer {
             Comparator.comparing(
                     (Incarnation runner) -> avoidsRadios && membership.isRadio(runner.postId()))
                 .thenComparing(runner -> !runner.equals(holder))
-                .thenComparingInt(runner -> getDelayClass(runner.postId())))
+                .thenComparingInt(runner -> avoidsRadios ? getDelayClass(runner.postId()) : 0))
         .orElseThrow();
   }
 

@@ -105,6 +105,10 @@ final class Reconfiguration {
     partners = member.getPartners();
     owner = member.getOwnerRole();
     ballotHeldMillis = clock.getMonotonicMillis();
+    // A copy would take a radio's link from the reports and updates that the loss has delayed.
+    if (membership.isRadio(local.postId()) && grant.reason() == Grant.Reason.STANDBY_REPLACEMENT) {
+      retryMillis = ballotHeldMillis + RETRY_DELAY_MILLIS;
+    }
   }
 
   ShardRecovery getRecovery() {
@@ -151,6 +155,8 @@ final class Reconfiguration {
   private boolean defersToPartner() {
     return membership.isRadio(local.postId())
         && localFastMillis > clock.getMonotonicMillis() - PartnerMonitor.DEFERRAL_MILLIS
+        && (localFastMillis > clock.getMonotonicMillis() - TimeBase.ROUND_TRIP_BOUND_MILLIS
+            || membership.getPlanner().hearsFastPost())
         && partners.stream()
             .anyMatch(
                 partner ->

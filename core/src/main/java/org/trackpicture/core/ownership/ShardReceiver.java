@@ -23,6 +23,7 @@ import org.trackpicture.core.ownership.TransferMessages.TransferRejection;
 import org.trackpicture.core.ownership.TransferMessages.TransferStart;
 import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.replication.channel.AsOfTimes;
+import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.MalformedDataException;
@@ -228,11 +229,20 @@ final class ShardReceiver {
       transfer.batchDecoder = new TrackDecoder(settings.precision());
     }
     LogBatch batch = LogBatch.decompressBatch(message.batch(), transfer.batchDecoder);
+    Grant grant = transfer.start.grant();
     if (message.previous().equals(storedLog.getPosition())) {
       storedLog.storeBatch(batch, storedLog.getLog().applyBatch(batch), message.tags());
+      LogPosition position = storedLog.getPosition();
+      if (position.epoch() == epoch
+          && CandidateCopies.actsAsSecondStandby(grant, message.gateIds())) {
+        storedLog.runAfterSync(
+            () -> dissemination.getLogs().publishNotice(grant, 1, position, true));
+      }
     }
     acknowledgeLog(transfer.senderId);
-    acknowledgeLog(message.gateId());
+    if (!message.gateIds().isEmpty()) {
+      acknowledgeLog(grant.standby().postId());
+    }
   }
 
   private void acknowledgeLog(int receiverId) {

@@ -282,7 +282,11 @@ final class ShardSender {
 
   /** Sends a candidate the batch after {@code previous}, which can overtake the chunks. */
   void sendBatch(
-      int receiverId, LogPosition previous, LogBatch batch, List<Integer> tags, int gateId) {
+      int receiverId,
+      LogPosition previous,
+      LogBatch batch,
+      List<Integer> tags,
+      List<Integer> gateIds) {
     Transfer transfer = getTransfer(receiverId);
     if (transfer.batchEncoder == null) {
       transfer.batchEncoder = new TrackEncoder(settings.precision());
@@ -290,7 +294,7 @@ final class ShardSender {
     byte[] bytes = batch.compressBatch(transfer.batchEncoder);
     messenger.sendToMember(
         receiverId,
-        new TransferBatch(storedLog.getShard(), transfer.id, previous, bytes, tags, gateId));
+        new TransferBatch(storedLog.getShard(), transfer.id, previous, bytes, tags, gateIds));
   }
 
   /** Frees the start of the epoch, which {@code standbyId} has stored. */

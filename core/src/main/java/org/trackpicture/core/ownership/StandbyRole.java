@@ -63,6 +63,7 @@ final class StandbyRole {
 
   private @Nullable TaskQueue publications;
   private @Nullable Notice lastNotice;
+  private long publishedIndex;
   private boolean isSealed;
   private boolean hasEnded;
 
@@ -191,6 +192,9 @@ final class StandbyRole {
     storedLog.runAfterSync(
         () -> {
           unnoticedIndexes.add(new SyncedIndex(index, gateIds));
+          if (CandidateCopies.actsAsSecondStandby(grant, gateIds) && !hasEnded) {
+            publishNotice(index, true);
+          }
           sendDueNotice();
         });
   }
@@ -226,10 +230,16 @@ final class StandbyRole {
     grant.getMemberIds().stream()
         .filter(postId -> postId != localId)
         .forEach(postId -> messenger.sendToMember(postId, notice));
-    dissemination
-        .getLogs()
-        .publishNotice(grant, standbyIndex, new LogPosition(grant.epoch(), index));
+    publishNotice(index, grant.standbys().size() > 1);
     commits.addNotice(localId, notice);
+  }
+
+  private void publishNotice(long index, boolean isOneOfTwo) {
+    if (index >= publishedIndex) {
+      publishedIndex = index;
+      LogPosition position = new LogPosition(grant.epoch(), index);
+      dissemination.getLogs().publishNotice(grant, standbyIndex, position, isOneOfTwo);
+    }
   }
 
   /** Applies the saved {@code position} of this epoch to the replica. */

@@ -80,8 +80,7 @@ final class TransferMessages {
   /**
    * A batch that the sender's log has gained after {@code previous}, for a candidate.
    *
-   * @param gateId the first standby if it waits for the acknowledgement too, or {@link
-   *     Placement#NO_POST}
+   * @param gateIds the candidates whose acknowledgements the first standby waits for
    */
   @SentAs(MessageType.TRANSFER_BATCH)
   record TransferBatch(
@@ -90,7 +89,7 @@ final class TransferMessages {
       LogPosition previous,
       byte[] batch,
       List<Integer> tags,
-      @Signed int gateId)
+      List<Integer> gateIds)
       implements ShardMessage {}
 
   /**

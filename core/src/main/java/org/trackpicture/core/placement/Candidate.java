@@ -9,6 +9,7 @@ import java.util.Set;
  * @param preferredIds the posts to try first as its standbys and its relay
  * @param relayId its present relay, or {@link Plan#NO_POST}
  * @param site empty for a post without one
+ * @param hasBackupBearer false if no quorum would remain without the satellite links
  */
 public record Candidate(
     Health health,
@@ -19,7 +20,8 @@ public record Candidate(
     String failureDomain,
     Set<Integer> preferredIds,
     int relayId,
-    String site) {
+    String site,
+    boolean hasBackupBearer) {
   /** Whether a post can hold roles. */
   public enum Health {
     STABLE,
@@ -46,7 +48,8 @@ public record Candidate(
         failureDomain,
         preferredIds,
         relayId,
-        site);
+        site,
+        hasBackupBearer);
   }
 
   boolean sharesSiteWith(Candidate other) {

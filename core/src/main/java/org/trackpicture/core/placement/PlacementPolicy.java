@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.placement.Candidate.Health;
 
@@ -174,6 +175,33 @@ public final class PlacementPolicy {
     return new PlacementPolicy(state).searchPlan();
   }
 
+  /**
+   * Returns the best standbys of {@code shard}, while the other shards follow {@code plan}. Each
+   * shard of a failing member asks many times a second, which whole searches could not answer.
+   */
+  public static List<Integer> selectStandbys(ClusterState state, Plan plan, int shard) {
+    return new PlacementPolicy(state).searchStandbys(plan, shard);
+  }
+
+  private List<Integer> searchStandbys(Plan plan, int shard) {
+    int ownerId = groups[shard][0];
+    List<Integer> ranking = plan.relayRankings().getOrDefault(ownerId, List.of());
+    relayRankings.put(ownerId, ranking.stream().filter(id -> posts.get(id).keepsRoles()).toList());
+    LoadModel placedLoad = new LoadModel(state);
+    for (int other = 0; other < groups.length; other++) {
+      if (other != shard) {
+        addGroupLoad(other, -1);
+        Arrays.setAll(groups[other], plan.getGroup(other)::get);
+        addGroupLoad(other, 1);
+        for (int roleIndex = 1; roleIndex < groups[other].length; roleIndex++) {
+          placedLoad.addRole(getShard(other), groups[other], roleIndex, 1);
+        }
+      }
+    }
+    placeStandbys(shard, placedLoad);
+    return IntStream.of(groups[shard]).skip(1).filter(id -> id != NO_POST).boxed().toList();
+  }
+
   private Plan searchPlan() {
     hasMovedRole = true;
     for (int sweep = 0; sweep < MAX_SWEEP_COUNT && hasMovedRole; sweep++) {
@@ -186,13 +214,8 @@ public final class PlacementPolicy {
       // Only the roles of earlier shards count towards a fast post's limits, so these displace
       // later ones.
       LoadModel placedLoad = new LoadModel(state);
-      for (int shard : sortShards(shard -> -getStandbyPriority(groups[shard][0]))) {
-        for (int roleIndex = 1;
-            roleIndex < groups[shard].length && groups[shard][0] != NO_POST;
-            roleIndex++) {
-          placeStandby(shard, roleIndex, placedLoad);
-        }
-      }
+      sortShards(shard -> -getStandbyPriority(groups[shard][0]))
+          .forEach(shard -> placeStandbys(shard, placedLoad));
     }
     return new Plan(listHolders(0), listHolders(1), listHolders(2), relayRankings);
   }
@@ -285,15 +308,18 @@ public final class PlacementPolicy {
     }
   }
 
-  private void placeStandby(int shard, int roleIndex, LoadModel placedLoad) {
-    placeRole(
-        shard,
-        roleIndex,
-        () ->
-            selectPost(
-                id -> id != groups[shard][0] && (roleIndex == 1 || canBeSecondStandby(shard, id)),
-                id -> rateStandby(shard, roleIndex, id, placedLoad)));
-    placedLoad.addRole(getShard(shard), groups[shard], roleIndex, 1);
+  private void placeStandbys(int shard, LoadModel placedLoad) {
+    int[] groupIds = groups[shard];
+    for (int index = 1; index < groupIds.length && groupIds[0] != NO_POST; index++) {
+      int roleIndex = index;
+      IntPredicate isAllowed =
+          id -> id != groupIds[0] && (roleIndex == 1 || canBeSecondStandby(shard, id));
+      placeRole(
+          shard,
+          roleIndex,
+          () -> selectPost(isAllowed, id -> rateStandby(shard, roleIndex, id, placedLoad)));
+      placedLoad.addRole(getShard(shard), groupIds, roleIndex, 1);
+    }
   }
 
   /** If {@code selector} returns another member, the two posts exchange their roles. */
@@ -418,6 +444,10 @@ public final class PlacementPolicy {
                     load.getBaseLinkUse(postId, 0) + placedLoad.getLinkUse(postId, roleKbps),
                     load.getOwnedShare(postId, 0) + placedLoad.getShare(postId, demand.getWeight()))
                 : findViolations(postId, isHolder, linkUse, share))
+            + Violation.NO_BACKUP_BEARER.weighIf(
+                roleIndex == groupIds.length - 1
+                    && Stream.of(owner, previous, post)
+                        .noneMatch(member -> member.hasBackupBearer() || member.radio()))
             + Violation.NOT_PREFERRED.weighIf(!isPreferred(groupIds[0], postId))
             + Violation.WRONG_SITE.weighIf(
                 isInWrongSite(

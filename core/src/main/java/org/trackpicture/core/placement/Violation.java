@@ -2,7 +2,8 @@ package org.trackpicture.core.placement;
 
 /** The constraints that a choice can break. Each outweighs all earlier ones, and any cost. */
 enum Violation {
-
+  /** The failure of every satellite link would cut off the whole group. */
+  NO_BACKUP_BEARER,
   /** The post's link would be too full, or its loss would interrupt too many reports. */
   EXCESS_LOAD,
   NOT_PREFERRED,

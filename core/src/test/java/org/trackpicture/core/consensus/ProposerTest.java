@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.ScriptedPost;
-import org.trackpicture.core.consensus.ConsensusMessages.Proposal;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposals;
+import org.trackpicture.core.consensus.ConsensusMessages.Vote;
 import org.trackpicture.core.consensus.ConsensusMessages.Votes;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.wire.RecordCodec;
@@ -49,7 +49,7 @@ class ProposerTest {
         .takeMessages(1, MessageType.PROPOSALS, reader -> RecordCodec.read(reader, Proposals.class))
         .stream()
         .flatMap(message -> message.proposals().stream())
-        .map(Proposal::voteState)
+        .map(proposal -> proposal.toRequest(post.localPost.getIncarnation(), null))
         .toList();
   }
 
@@ -62,8 +62,33 @@ class ProposerTest {
   private void castVotes(VoteState vote, int... voterIds) {
     for (int voterId : voterIds) {
       post.receiveMessage(
-          voterId, new Votes(1, new KnownIncarnations(1, 0, List.of()), List.of(vote)));
+          voterId,
+          new Votes(1, new KnownIncarnations(1, 0, List.of()), 0, List.of(), List.of(vote)));
     }
+  }
+
+  private void castBriefVotes(VoteState request, long proposerNumber) {
+    KnownIncarnations incarnations = new KnownIncarnations(1, 0, List.of());
+    List<Vote> votes = List.of(Vote.fromRequest(request));
+    for (int voterId = 1; voterId <= 3; voterId++) {
+      post.receiveMessage(voterId, new Votes(1, incarnations, proposerNumber, votes, List.of()));
+    }
+  }
+
+  @Test
+  void briefVoteCountsOnlyForItsPhaseAndItsIncarnation() {
+    long number = post.localPost.getIncarnation().number();
+    proposer.proposeDecree(createDecree(0), false);
+    VoteState preparation = takeRequest();
+    castBriefVotes(preparation, number);
+    VoteState request = takeRequest();
+
+    castBriefVotes(preparation, number);
+    castBriefVotes(request, number - 1);
+    assertThat(decidedOwnerIds).isEmpty();
+
+    castBriefVotes(request, number);
+    assertThat(decidedOwnerIds).containsExactly(0);
   }
 
   @Test

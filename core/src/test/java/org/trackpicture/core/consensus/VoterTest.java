@@ -10,10 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.ScriptedPost;
-import org.trackpicture.core.consensus.ConsensusMessages.Proposal;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposals;
 import org.trackpicture.core.consensus.ConsensusMessages.StateAnswer;
 import org.trackpicture.core.consensus.ConsensusMessages.StateQuery;
+import org.trackpicture.core.consensus.ConsensusMessages.Vote;
 import org.trackpicture.core.consensus.ConsensusMessages.Votes;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.wire.RecordCodec;
@@ -42,19 +42,28 @@ class VoterTest {
           request -> acceptedDecrees.add(request.toDecree()));
 
   private void sendRequest(VoteState request) {
-    post.receiveMessage(SENDER_ID, new Proposals(1, 0, List.of(new Proposal(request, null))));
+    post.receiveMessage(
+        request.promised().proposer().postId(),
+        new Proposals(1, 0, 1, List.of(Proposal.fromRequest(request, null, false))));
   }
 
   private List<Votes> takeVotes() {
+    return takeVotes(SENDER_ID);
+  }
+
+  private List<Votes> takeVotes(int proposerId) {
     return post.takeMessages(
-        SENDER_ID, MessageType.VOTES, reader -> RecordCodec.read(reader, Votes.class));
+        proposerId, MessageType.VOTES, reader -> RecordCodec.read(reader, Votes.class));
   }
 
   private VoteState requestVote(VoteState request) {
     post.localPost.activateIncarnation();
     sendRequest(request);
     post.syncDisk();
-    return takeVotes().get(0).voteStates().get(0);
+    Votes answer = takeVotes(request.promised().proposer().postId()).get(0);
+    return answer.votes().contains(Vote.fromRequest(request))
+        ? request
+        : answer.voteStates().get(0);
   }
 
   @Test
@@ -65,7 +74,9 @@ class VoterTest {
     assertThat(takeVotes()).isEmpty();
 
     post.syncDisk();
-    assertThat(takeVotes()).flatMap(Votes::voteStates).containsExactly(createPromise(1, 1));
+    assertThat(takeVotes())
+        .flatMap(Votes::votes)
+        .containsExactly(Vote.fromRequest(createPromise(1, 1)));
   }
 
   @Test

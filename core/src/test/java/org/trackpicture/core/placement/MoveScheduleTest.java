@@ -22,7 +22,8 @@ class MoveScheduleTest {
   private long nowMillis;
 
   private static Candidate createPost(Health health, int delayMillis) {
-    return new Candidate(health, false, 10_000, delayMillis, 0, "", Set.of(), Plan.NO_POST, "");
+    return new Candidate(
+        health, false, 10_000, delayMillis, 0, "", Set.of(), Plan.NO_POST, "", false);
   }
 
   private void recordPlan(int targetId) {

@@ -24,6 +24,7 @@ final class PlannedCluster {
     Set<Integer> preferredIds = Set.of();
     int relayId = NO_POST;
     String site = "";
+    boolean hasBackupBearer;
 
     boolean isRadio() {
       return linkKbps < 1_000;
@@ -128,7 +129,8 @@ final class PlannedCluster {
                             post.failureDomain,
                             post.preferredIds,
                             post.relayId,
-                            post.site))
+                            post.site,
+                            post.hasBackupBearer))
                 .toList(),
             shards.stream()
                 .map(

@@ -11,7 +11,7 @@ import org.trackpicture.core.placement.Candidate.Health;
 import org.trackpicture.core.placement.PlannedCluster.Post;
 import org.trackpicture.core.placement.PlannedCluster.Shard;
 
-/** The placement rules for sites. */
+/** The placement rules for sites and backup bearers. */
 class SitePlacementTest {
   private static List<Post> getMembers(PlannedCluster cluster, Shard shard) {
     return Stream.of(shard.ownerId, shard.standbyId, shard.secondStandbyId)
@@ -74,5 +74,19 @@ class SitePlacementTest {
     posts.get(1).health = Health.STABLE;
     applyUntilStable(cluster);
     assertThat(getMembers(cluster, home)).map(post -> post.id).containsExactly(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void eachGroupHasAPostWithABackupBearer(int standbyCount) {
+    PlannedCluster cluster = PlannedCluster.createField(1);
+    cluster.standbyCount = standbyCount;
+    cluster.posts.subList(0, 8).forEach(post -> post.hasBackupBearer = true);
+    applyUntilStable(cluster);
+
+    for (Shard shard : cluster.shards) {
+      assertThat(getMembers(cluster, shard))
+          .anyMatch(post -> post.hasBackupBearer || post.isRadio());
+    }
   }
 }

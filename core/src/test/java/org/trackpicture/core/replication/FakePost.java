@@ -234,7 +234,8 @@ public final class FakePost implements ClusterView, PictureListener {
                         "",
                         Set.of(),
                         getRelayId(post.id),
-                        ""))
+                        "",
+                        false))
             .toList();
     ShardDemand shard = new ShardDemand(0, 0, 1, Plan.NO_POST, 0, true);
     return PlacementPolicy.computePlan(

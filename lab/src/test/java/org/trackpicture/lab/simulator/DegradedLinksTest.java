@@ -13,7 +13,6 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.lab.simulator.LoadedCluster.ResultCounts;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Clusters under load whose links are, or become, too slow for it. All times are simulated. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -171,7 +170,6 @@ class DegradedLinksTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "radio-majority-stalls", message = "takeover among radios")
   void twentyFourRadiosAloneCarryLoadAndTakeOver() {
     checkLoadAndTakeoverOfRadios(24);
   }

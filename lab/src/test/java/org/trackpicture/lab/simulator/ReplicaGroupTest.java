@@ -2,6 +2,7 @@ package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,6 +165,52 @@ class ReplicaGroupTest {
     script.healAndConverge(script.standby);
 
     assertThat(script.getShownVersion(script.owner)).isGreaterThan(version);
+  }
+
+  /** An update takes two hops of 300 ms. Only those that meet the change of epoch take a third. */
+  @Test
+  void restorationOfTheThirdMemberDelaysFewUpdatesAtAFollower() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(7, 1);
+    script.members.get(2).crashProcess();
+    script.runUntil("a pair remains", () -> script.getGrant().standbys().size() == 1);
+    script.runForMillis(400);
+    List<String> trackIds = new ArrayList<>();
+    int[] lateCounts = new int[script.cluster.getMachines().size()];
+    for (int index = 0; index < 100; index++) {
+      String trackId = script.workload.getTrackId(ScriptedCluster.SHARD, 200 + index);
+      trackIds.add(trackId);
+      script.workload.submitReport(script.owner, trackId);
+      script.runForMillis(50);
+      for (Machine other : script.others) {
+        if (index >= 15 && !other.getProcess().getPicture().containsKey(trackIds.get(index - 15))) {
+          lateCounts[other.postId]++;
+        }
+      }
+    }
+
+    assertThat(script.getGrant().standbys()).hasSize(2);
+    assertThat(script.others)
+        .filteredOn(other -> !script.getGrant().getMemberIds().contains(other.postId))
+        .map(other -> lateCounts[other.postId])
+        .as("updates that took over 800 ms")
+        .allMatch(lateCount -> lateCount <= 6);
+  }
+
+  @Test
+  void candidateOfAGroupOfThreeDoesNotStandInForTheSecondStandby() {
+    for (int delayMillis = 1_000; delayMillis <= 2_500; delayMillis += 500) {
+      ScriptedCluster script = ScriptedCluster.createSatellites(6, 1);
+      script.workload.startLoad(200);
+      script.cluster.executeAdminCommand(
+          script.standby, new AdminCommand.DrainPost(script.standby.toString(), true));
+      script.runForMillis(delayMillis);
+      script.members.get(2).disk.setStalled(true);
+      script.runForMillis(500);
+      script.workload.submitReport(script.owner, script.trackId);
+      script.runForMillis(1_000);
+
+      assertThat(script.cluster.getMachines()).map(script::getShownVersion).containsOnly(0L);
+    }
   }
 
   @Test

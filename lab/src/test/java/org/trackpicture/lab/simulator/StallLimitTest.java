@@ -10,6 +10,7 @@ import static org.trackpicture.lab.simulator.LoadedClusters.startCluster;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -58,6 +59,26 @@ class StallLimitTest {
           script.isolateMachines(script.owner, script.standby);
           return StallMeter.measureMaxStallMillis(script.cluster, script.others.get(0), 30_000);
         });
+  }
+
+  /** Both ends of each cut propose. Two ballots that defeat each other would add a round trip. */
+  @Test
+  void ownerIsCutFromBothStandbys() {
+    for (long seed = 1; seed <= 3; seed++) {
+      List<LinkClass> links = createLinks(LONG_SATELLITE, 5, 0);
+      links.addAll(Collections.nCopies(2, new LinkClass("distant radio", 256, 120, 0.03)));
+      LoadedCluster loaded = startCluster(links, 200, seed);
+      List<Integer> memberIds = loaded.cluster.getGrant(0).getMemberIds();
+      memberIds.stream()
+          .skip(1)
+          .forEach(id -> loaded.cluster.network.addCut(Cut.createBetween(memberIds.get(0), id)));
+      int ingressId =
+          IntStream.range(0, 5).filter(id -> !memberIds.contains(id)).findFirst().orElseThrow();
+
+      assertThat(measureStallMillis(loaded, ingressId, 12_000))
+          .as("stall in ms with seed %d", seed)
+          .isLessThan(4_200);
+    }
   }
 
   @Test

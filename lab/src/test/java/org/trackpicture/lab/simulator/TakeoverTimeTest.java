@@ -65,12 +65,16 @@ final class TakeoverTimeTest {
     links.add(LinkClass.RADIO);
     ScriptedCluster script = new ScriptedCluster(links, ClusterLayout.DEFAULT_EXPIRY_MILLIS, 1);
     Machine radio = script.cluster.getMachine(48);
-    long startBytes = radio.uplink.getTransmittedBytes();
+    long startBytes = getSentControlBytes(radio);
 
     assertThat(measureTakeoverMillis(script, script.getRelay(radio), radio))
         .isBetween(1L, PROMISED_MILLIS);
-    // A vote of its own would take about 1,000 bytes per voter.
-    assertThat(radio.uplink.getTransmittedBytes() - startBytes).isLessThan(48_000);
+    // One phase of a vote of its own would take over 35 bytes for each of 48 voters.
+    assertThat(getSentControlBytes(radio) - startBytes).isLessThan(48 * 35);
+  }
+
+  private static long getSentControlBytes(Machine machine) {
+    return ScriptedCluster.getStatus(machine).counters().get("link_sent_control_bytes");
   }
 
   private static long measureOwnerLossDuringDrain(

@@ -159,12 +159,12 @@ public final class LogReplication {
 
   /**
    * Passes on the notice that this post has given as standby {@code standbyIndex} of {@code grant}.
-   * With two standbys each follower computes the commit itself, which saves a hop.
+   * If it {@code isOneOfTwo}, each follower computes the commit itself, which saves a hop.
    */
-  public void publishNotice(Grant grant, int standbyIndex, LogPosition position) {
-    ReplicatedLog log = logs.get(grant.shard());
+  public void publishNotice(
+      Grant grant, int standbyIndex, LogPosition position, boolean isOneOfTwo) {
     if (standbyIndex == 0) {
-      log.setOwnNotice(position, grant.standbys().size() > 1);
+      logs.get(grant.shard()).setOwnNotice(position, isOneOfTwo);
     } else {
       forwarder.forwardNotice(grant, position);
     }
