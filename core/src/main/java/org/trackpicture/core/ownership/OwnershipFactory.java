@@ -66,7 +66,12 @@ public final class OwnershipFactory {
     partnerMonitor = new PartnerMonitor(clock, links, localPost, membership);
     placement =
         new Placement(
-            clock, settings, recordLog, membership, partnerMonitor, dissemination::predictRelayId);
+            clock,
+            settings,
+            recordLog,
+            membership,
+            partnerMonitor,
+            dissemination.getRelaySelector()::predictRelayId);
 
     pacer = new TransferPacer(clock, links, membership);
   }

@@ -25,6 +25,8 @@ import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.replication.stream.CompactedStreams;
+import org.trackpicture.core.replication.stream.RelaySelector;
+import org.trackpicture.core.replication.stream.StreamContext;
 import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackFilter;
@@ -111,7 +113,9 @@ public final class Dissemination {
     Previews previews = new Previews(settings.getShardCount());
     streams =
         new CompactedStreams(
-            clock, random, counters, settings, links, view, sourceMonitor, replica, previews);
+            new StreamContext(
+                clock, counters, settings, links, view, sourceMonitor, replica, previews),
+            random);
     logs =
         new LogReplication(
             clock,
@@ -123,7 +127,7 @@ public final class Dissemination {
             view,
             sourceMonitor,
             replica,
-            streams::predictRelayId);
+            streams.getRelaySelector()::predictRelayId);
     logPreviews = logs.createPreviews(settings.precision(), replica, previews, streams);
     standbyLagTracker = new StandbyLagTracker(view, replica, logs);
     catchUpTracker = new CatchUpTracker(view, replica, shown);
@@ -332,17 +336,11 @@ public final class Dissemination {
 
   /** Returns this post's relay, or -1. */
   public int getRelayId() {
-    return streams.getRelayId();
+    return getRelaySelector().getRelayId();
   }
 
-  /** Returns the first and the second backup of this post's relay; each can be -1. */
-  public List<Integer> getBackupIds() {
-    return streams.getBackupIds();
-  }
-
-  /** Returns this post's relay, its probable successor if it is unusable, or -1. */
-  public int predictRelayId() {
-    return streams.predictRelayId();
+  public RelaySelector getRelaySelector() {
+    return streams.getRelaySelector();
   }
 
   /** Returns whether every shard with a reachable pair has caught up. Once true, it stays true. */

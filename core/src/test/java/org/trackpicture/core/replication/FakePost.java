@@ -215,7 +215,7 @@ public final class FakePost implements ClusterView, PictureListener {
   }
 
   public List<Integer> getRelayAndBackupIds() {
-    List<Integer> backupIds = dissemination.getBackupIds();
+    List<Integer> backupIds = dissemination.getRelaySelector().getBackupIds();
     return List.of(dissemination.getRelayId(), backupIds.get(0), backupIds.get(1));
   }
 

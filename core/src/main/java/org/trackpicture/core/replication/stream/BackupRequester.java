@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.replication.replica.Replica;
 
 /**
  * A radio's end of the mirrors of its relay's stream. It names the backups to the relay, and asks
@@ -17,17 +16,17 @@ import org.trackpicture.core.replication.replica.Replica;
 final class BackupRequester {
   private static final List<Integer> NO_BACKUPS = List.of(SourceSelector.NONE, SourceSelector.NONE);
 
+  private final StreamContext context;
   private final Links links;
-  private final Replica replica;
   private final Set<Integer> readyIds = new HashSet<>();
   private final Set<Integer> askedIds = new HashSet<>();
   private InboundStream stream;
   private boolean isClosing;
   private List<Integer> namedIds = NO_BACKUPS;
 
-  BackupRequester(Links links, Replica replica, InboundStream stream) {
-    this.links = links;
-    this.replica = replica;
+  BackupRequester(StreamContext context, InboundStream stream) {
+    this.context = context;
+    links = context.links();
     this.stream = stream;
   }
 
@@ -96,8 +95,8 @@ final class BackupRequester {
 
   private void requestResumption(int backupId, List<byte[]> lastRecords) {
     List<Long> watermarks =
-        IntStream.range(0, replica.getShardCount())
-            .mapToObj(shard -> replica.getShard(shard).getWatermark())
+        IntStream.range(0, context.replica().getShardCount())
+            .mapToObj(shard -> context.replica().getShard(shard).getWatermark())
             .toList();
     links.sendMessage(
         backupId,

@@ -3,15 +3,10 @@ package org.trackpicture.core.replication.stream;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.host.Clock;
-import org.trackpicture.core.host.Counters;
-import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.Previews;
-import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
+import org.trackpicture.core.replication.replica.StateHistory;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 
@@ -20,31 +15,18 @@ import org.trackpicture.core.track.TrackState;
  * versions and orders tracks by priority when the link does not keep up.
  */
 public final class CompactedStreams implements Previews.Listener {
-  private final ClusterSettings settings;
-  private final Replica replica;
+  private final StreamContext context;
   private final Publisher publisher;
   private final Subscriber subscriber;
   private final Mirrors mirrors;
   private final BurstDetector bursts;
 
-  public CompactedStreams(
-      Clock clock,
-      RandomGenerator random,
-      Counters counters,
-      ClusterSettings settings,
-      Links links,
-      ClusterView view,
-      SourceMonitor sourceMonitor,
-      Replica replica,
-      Previews previews) {
-    this.settings = settings;
-    this.replica = replica;
-    publisher = new Publisher(clock, counters, settings, links, view, replica, previews);
-    subscriber =
-        new Subscriber(clock, random, counters, settings, links, view, sourceMonitor, replica);
-    mirrors =
-        new Mirrors(clock, counters, settings, replica, links, view, sourceMonitor, publisher);
-    bursts = new BurstDetector(settings.precision());
+  public CompactedStreams(StreamContext context, RandomGenerator random) {
+    this.context = context;
+    publisher = new Publisher(context);
+    subscriber = new Subscriber(context, random);
+    mirrors = new Mirrors(context, publisher);
+    bursts = new BurstDetector(context.settings().precision());
   }
 
   public static boolean isFrame(byte[] message) {
@@ -54,7 +36,9 @@ public final class CompactedStreams implements Previews.Listener {
   /** Processes a frame or a {@link StreamMessage}. */
   public void onMessage(int peerId, byte[] bytes) {
     StreamMessage message =
-        isFrame(bytes) ? null : StreamMessage.readMessage(bytes, settings.getShardCount());
+        isFrame(bytes)
+            ? null
+            : StreamMessage.readMessage(bytes, context.settings().getShardCount());
     if (message instanceof StreamMessage.Request request) {
       publisher.onRequest(peerId, request);
     } else if (message instanceof MirrorMessage mirrored) {
@@ -75,37 +59,38 @@ public final class CompactedStreams implements Previews.Listener {
   /** See {@link Replica.Observer#onChanged}. */
   public void onChanged(
       ReplicaEntry entry, TrackState state, @Nullable TrackState previous, long nowMillis) {
-    replica.getHistory().markWatermark(replica.getShard(entry.shard), entry, previous == null);
+    StateHistory history = context.replica().getHistory();
+    history.markWatermark(context.replica().getShard(entry.shard), entry, previous == null);
     if (previous != null) {
-      replica.getHistory().addStep(entry, previous, state, nowMillis);
+      history.addStep(entry, previous, state, nowMillis);
     }
     entry.isInBurst = bursts.countChange(state, previous);
     if (!state.dropped() && (previous == null || previous.dropped())) {
       subscriber.onTrackCreated(entry.shard);
     }
-    publisher.onChanged(entry, state, previous, nowMillis);
+    for (int index = 0; index < publisher.streams.size(); index++) {
+      publisher.streams.get(index).onChanged(entry, state, previous, nowMillis);
+    }
   }
 
   public boolean takesPreviews() {
-    return publisher.getStreams().stream().anyMatch(OutboundStream::takesPreviews);
+    return publisher.streams.stream().anyMatch(OutboundStream::takesPreviews);
   }
 
   @Override
   public void onPreview(ReplicaEntry entry, TrackState state, long nowMillis) {
-    for (OutboundStream stream : publisher.getStreams()) {
+    for (OutboundStream stream : publisher.streams) {
       stream.onPreview(entry, state, nowMillis);
     }
   }
 
   @Override
   public void onPreviewsDiscarded(int shard, long sinceMillis) {
-    publisher
-        .getStreams()
-        .forEach(stream -> stream.releases.onPreviewsDiscarded(shard, sinceMillis));
+    publisher.streams.forEach(stream -> stream.releases.onPreviewsDiscarded(shard, sinceMillis));
   }
 
   public void onTombstonesSkipped(int shard) {
-    publisher.onTombstonesSkipped(shard);
+    publisher.streams.forEach(stream -> stream.onTombstonesSkipped(shard));
   }
 
   public void onSessionReset(int peerId) {
@@ -118,9 +103,8 @@ public final class CompactedStreams implements Previews.Listener {
    * Follows changes of grants and reachability. Without {@code subscribes}, this post only serves.
    */
   public void updateSubscriptions(boolean subscribes, long nowMillis) {
-
     mirrors.runDueTasks(nowMillis);
-    publisher.removeRetiredPeers();
+    publisher.streams.removeIf(stream -> !context.view().getRoster().isMember(stream.getPeerId()));
     subscriber.runDueTasks(subscribes, nowMillis);
   }
 
@@ -133,15 +117,7 @@ public final class CompactedStreams implements Previews.Listener {
     subscriber.setWatchedFilters(filters);
   }
 
-  public int getRelayId() {
-    return subscriber.getRelaySelector().getRelayId();
-  }
-
-  public int predictRelayId() {
-    return subscriber.getRelaySelector().predictRelayId();
-  }
-
-  public List<Integer> getBackupIds() {
-    return subscriber.getRelaySelector().getBackupIds();
+  public RelaySelector getRelaySelector() {
+    return subscriber.relaySelector;
   }
 }

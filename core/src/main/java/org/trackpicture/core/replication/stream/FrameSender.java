@@ -2,14 +2,10 @@ package org.trackpicture.core.replication.stream;
 
 import java.util.Map;
 import java.util.Objects;
-import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.link.Channel;
-import org.trackpicture.core.link.Links;
-import org.trackpicture.core.replication.replica.Replica;
 
 /**
  * Fills one subscriber's link with frames: states, followed by the positions that they complete.
@@ -29,8 +25,7 @@ final class FrameSender {
   /** Limits the time that one stream's catch-up takes from a poll. */
   private static final int MAX_FRAMES_PER_POLL = 3;
 
-  private final Links links;
-  private final ClusterView view;
+  private final StreamContext context;
   private final RecordSender records;
   private final UnsentChanges unsent;
   private final ReleaseSender releases;
@@ -42,25 +37,20 @@ final class FrameSender {
   private long nextIdleFrameMillis;
 
   FrameSender(
-      Clock clock,
-      Counters counters,
-      Links links,
-      ClusterView view,
-      Replica replica,
+      StreamContext context,
       Map<Integer, Subscription> subscriptions,
       RecordSender records,
       UnsentChanges unsent,
       ReleaseSender releases) {
-    this.links = links;
-    this.view = view;
+    this.context = context;
     this.releases = releases;
     this.records = records;
     this.unsent = unsent;
-    wholeAnnouncer = new PositionAnnouncer(clock, view, replica, subscriptions, false);
-    watchedAnnouncer = new PositionAnnouncer(clock, view, replica, subscriptions, true);
-    format = new FrameFormat(replica.getShardCount());
-    sentStateCounter = counters.getCounter("picture_states_sent");
-    sentByteCounter = counters.getCounter("picture_frame_bytes_sent");
+    wholeAnnouncer = new PositionAnnouncer(context, subscriptions, false);
+    watchedAnnouncer = new PositionAnnouncer(context, subscriptions, true);
+    format = new FrameFormat(context.replica().getShardCount());
+    sentStateCounter = context.counters().getCounter("picture_states_sent");
+    sentByteCounter = context.counters().getCounter("picture_frame_bytes_sent");
   }
 
   boolean isAnnouncedCurrent(int shard) {
@@ -82,12 +72,13 @@ final class FrameSender {
   }
 
   void sendDueFrames(boolean isRecovering, int subscriberCount, long nowMillis) {
-    boolean isRadioLink = view.hasRadioEnd(records.peerId);
+    boolean isRadioLink = context.view().hasRadioEnd(records.peerId);
     long intervalMillis =
         isRadioLink
-            ? BatchingPolicy.getRadioIntervalMillis(!view.isRadio(view.getLocalPostId()))
+            ? BatchingPolicy.getRadioIntervalMillis(
+                !context.view().isRadio(context.view().getLocalPostId()))
             : BatchingPolicy.getFastIntervalMillis(
-                links.getRoundTripMillis(records.peerId), subscriberCount);
+                context.links().getRoundTripMillis(records.peerId), subscriberCount);
     if (releases.sendReleaseIfDue(nowMillis)) {
       nextIdleFrameMillis = Math.min(nextIdleFrameMillis, nowMillis + intervalMillis / 2);
     }
@@ -97,7 +88,8 @@ final class FrameSender {
         break;
       }
       UnsentChanges.Batch batch =
-          unsent.takeDueBatch(budgetBytes, intervalMillis, nowMillis, view.getClusterTimeMillis());
+          unsent.takeDueBatch(
+              budgetBytes, intervalMillis, nowMillis, context.view().getClusterTimeMillis());
       if (batch == null && nowMillis < nextIdleFrameMillis) {
         break;
       }
@@ -112,9 +104,9 @@ final class FrameSender {
   /** States that wait here can still be superseded, so a radio's frame is encoded as it leaves. */
   private int getBudgetBytes(boolean isRadioLink) {
     if (isRadioLink) {
-      return links.getImmediateCapacityBytes(records.peerId) - FRAME_MARGIN_BYTES;
+      return context.links().getImmediateCapacityBytes(records.peerId) - FRAME_MARGIN_BYTES;
     }
-    int capacityBytes = links.getSendCapacityBytes(records.peerId, Channel.PICTURE);
+    int capacityBytes = context.links().getSendCapacityBytes(records.peerId, Channel.PICTURE);
     return capacityBytes <= 0
         ? 0
         : Math.max(Network.MAX_DATAGRAM_BYTES, Math.min(capacityBytes, MAX_FAST_FRAME_BYTES));

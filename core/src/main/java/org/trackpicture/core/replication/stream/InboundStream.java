@@ -6,9 +6,6 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.host.Clock;
-import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.channel.SourceMonitor;
@@ -35,10 +32,8 @@ final class InboundStream {
   final RecordHistory history;
   State state;
 
-  private final Clock clock;
-  private final Counters counters;
+  private final StreamContext context;
   private final Links links;
-  private final ClusterView view;
   private final Replica replica;
   private final RecordApplier applier;
   private final InventorySender inventories;
@@ -48,26 +43,20 @@ final class InboundStream {
   private long lastSeedingMillis;
 
   InboundStream(
-      Clock clock,
-      Counters counters,
-      Links links,
-      ClusterView view,
-      Replica replica,
+      StreamContext context,
       int sourceId,
       long epoch,
       RecordHistory history,
       RecordApplier applier) {
-    this.clock = clock;
-    this.counters = counters;
-    this.links = links;
-    this.view = view;
-    this.replica = replica;
+    this.context = context;
+    links = context.links();
+    replica = context.replica();
     this.sourceId = sourceId;
     this.epoch = epoch;
     this.history = history;
     this.applier = applier;
     state = State.OPENING;
-    inventories = new InventorySender(clock, counters, links, view, replica, sourceId);
+    inventories = new InventorySender(context, sourceId);
     filters = new FilterSender(watch -> links.sendMessage(sourceId, watch));
   }
 
@@ -81,9 +70,7 @@ final class InboundStream {
       return null;
     }
     missing.forEach(this::applyMessage);
-    InboundStream next =
-        new InboundStream(
-            clock, counters, links, view, replica, backupId, started.epoch(), history, applier);
+    InboundStream next = new InboundStream(context, backupId, started.epoch(), history, applier);
     next.state = State.OPEN;
     next.lastRequestId = lastRequestId;
     List<Integer> unrequestedShards = applier.changeSource();
@@ -103,7 +90,7 @@ final class InboundStream {
    */
   boolean isLoading(int shard) {
     return !applier.hasPosition(shard)
-        && clock.getMonotonicMillis()
+        && context.clock().getMonotonicMillis()
                 - Math.max(lastSeedingMillis, applier.getLastStateMillis(shard))
             < SourceMonitor.SOURCE_TRIAL_MILLIS;
   }
@@ -145,7 +132,7 @@ final class InboundStream {
             shard ->
                 isAssigned.test(shard) && (!applier.hasRequest(shard) || invalidShards.get(shard)));
     if (!addedShards.isEmpty()) {
-      counters.getCounter("picture_source_changes").add(addedShards.size());
+      context.counters().getCounter("picture_source_changes").add(addedShards.size());
       subscribeToShards(addedShards, false, hasFollowedLogs);
     }
     invalidShards.clear();
@@ -216,12 +203,12 @@ final class InboundStream {
     } else if (message instanceof StreamMessage.Release release) {
       applier.onRelease(release);
     } else if (message instanceof StreamMessage.Resubscribe resubscribe) {
-      counters.incrementCounter("picture_previews_discarded");
+      context.counters().incrementCounter("picture_previews_discarded");
       invalidateShard(resubscribe.shard());
     } else if (message instanceof StreamMessage.WatchApplied) {
       filters.onApplied();
     } else if (message instanceof StreamMessage.Digest digest && applier.needsCorrection(digest)) {
-      counters.incrementCounter("picture_digest_mismatches");
+      context.counters().incrementCounter("picture_digest_mismatches");
       subscribeToShards(List.of(digest.shard()), true, false);
     }
   }

@@ -9,14 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.host.Clock;
-import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.SourceMonitor;
-import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.MalformedDataException;
@@ -36,11 +32,8 @@ final class InventorySender {
    */
   private static final int SUMMARY_COST_DIVISOR = 4;
 
-  private final Clock clock;
-  private final Counters counters;
+  private final StreamContext context;
   private final Links links;
-  private final ClusterView view;
-  private final Replica replica;
   private final int sourceId;
   private final Set<Integer> unofferedShards = new LinkedHashSet<>();
 
@@ -60,26 +53,17 @@ final class InventorySender {
   /** By shard, the states at the time of the subscription, until their summary is sent. */
   private final Map<Integer, List<TrackState>> statesAtWatermark = new HashMap<>();
 
-  InventorySender(
-      Clock clock,
-      Counters counters,
-      Links links,
-      ClusterView view,
-      Replica replica,
-      int sourceId) {
-    this.clock = clock;
-    this.counters = counters;
-    this.links = links;
-    this.view = view;
-    this.replica = replica;
+  InventorySender(StreamContext context, int sourceId) {
+    this.context = context;
+    links = context.links();
     this.sourceId = sourceId;
   }
 
   /** {@code isAtWatermark} says that the replica has exactly the log's states at its watermark. */
   void addShard(int shard, boolean isAtWatermark) {
     removeShard(shard);
-    if (isAtWatermark && !view.isRadio(sourceId)) {
-      statesAtWatermark.put(shard, replica.getShard(shard).getLiveStates());
+    if (isAtWatermark && !context.view().isRadio(sourceId)) {
+      statesAtWatermark.put(shard, context.replica().getShard(shard).getLiveStates());
     }
     unofferedShards.add(shard);
   }
@@ -117,7 +101,7 @@ final class InventorySender {
       List<TrackState> loggedStates =
           unlistedFilters.isEmpty() ? statesAtWatermark.remove(shard) : null;
       List<TrackState> states =
-          loggedStates != null ? loggedStates : replica.getShard(shard).getLiveStates();
+          loggedStates != null ? loggedStates : context.replica().getShard(shard).getLiveStates();
       trackCount += loggedStates != null ? states.size() / SUMMARY_COST_DIVISOR : states.size();
       unofferedShards.remove(shard);
       if (unlistedFilters.containsKey(shard)) {
@@ -147,8 +131,8 @@ final class InventorySender {
 
   /** Radios that are cut off together try each other in turn, and soon hold the same states. */
   private boolean mayAgree(int shard) {
-    return view.isRadio(sourceId)
-        && clock.getMonotonicMillis() - replica.getShard(shard).getAsOfMillis()
+    return context.view().isRadio(sourceId)
+        && context.clock().getMonotonicMillis() - context.replica().getShard(shard).getAsOfMillis()
             >= SourceMonitor.SOURCE_TRIAL_MILLIS;
   }
 
@@ -194,7 +178,7 @@ final class InventorySender {
   private void sendWatchedIds(int shard, IdSet ids) {
     if (!ids.isEmpty()) {
       links.sendMessage(sourceId, new InventoryMessage.WatchedTracks(shard, ids));
-      counters.getCounter("picture_watched_tracks_listed").add(ids.hashes().length);
+      context.counters().getCounter("picture_watched_tracks_listed").add(ids.hashes().length);
     }
   }
 

@@ -5,10 +5,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.codec.CodecSnapshot;
 import org.trackpicture.core.codec.TrackDecoder;
-import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.wire.MalformedDataException;
 
@@ -45,19 +43,17 @@ final class Mirror {
 
   long resumeExpiryMillis;
 
-  private final ClusterSettings settings;
-  private final Replica replica;
+  private final StreamContext context;
   private final FrameFormat format;
   private CodecSnapshot.@Nullable Reader snapshotReader;
   private @Nullable TrackDecoder decoder;
   private long decodedCount;
 
-  Mirror(ClusterSettings settings, Replica replica, int relayId, MirrorMessage.Invite invite) {
-    this.settings = settings;
-    this.replica = replica;
+  Mirror(StreamContext context, int relayId, MirrorMessage.Invite invite) {
+    this.context = context;
     this.relayId = relayId;
     this.invite = invite;
-    format = new FrameFormat(settings.getShardCount());
+    format = new FrameFormat(context.settings().getShardCount());
   }
 
   boolean isReady() {
@@ -79,7 +75,9 @@ final class Mirror {
     unseededIdsByShard.putAll(start.unseededIdsByShard());
     snapshotReader =
         new CodecSnapshot.Reader(
-            settings.precision(), settings.shardMap(), replica::deduplicateState);
+            context.settings().precision(),
+            context.settings().shardMap(),
+            context.replica()::deduplicateState);
   }
 
   /** A part before the start answers an earlier request. */
@@ -125,14 +123,15 @@ final class Mirror {
       format.readFrame(record.bytes()).decodeStates(getDecoder(), (slot, state) -> {});
       return;
     }
-    StreamMessage message = StreamMessage.readMessage(record.bytes(), settings.getShardCount());
+    StreamMessage message =
+        StreamMessage.readMessage(record.bytes(), context.settings().getShardCount());
     if (message instanceof StreamMessage.Begin begin) {
       getDecoder().freeShards(begin.shards());
       begin.shards().forEach(unseededIdsByShard::remove);
     } else if (message instanceof StreamMessage.FreeSlots free) {
       getDecoder().freeSlots(free.slots());
     } else if (message instanceof InventoryMessage.Seed seed && record.seed() != null) {
-      new TrackDecoder(settings.precision())
+      new TrackDecoder(context.settings().precision())
           .decodeFrame(record.seed().encodedStates())
           .forEach(getDecoder()::seedTrack);
       unseededIdsByShard.put(seed.shard(), record.seed().unseededIds());

@@ -26,12 +26,12 @@ final class MirrorSender {
   private long nextInvitationMillis = Long.MIN_VALUE;
   private List<TrackFilter> sentFilters = List.of();
 
-  MirrorSender(Counters counters, Links links, long epoch, RecordHistory history, int backupId) {
-    this.links = links;
+  MirrorSender(StreamContext context, long epoch, RecordHistory history, int backupId) {
+    links = context.links();
     this.epoch = epoch;
     this.history = history;
     this.backupId = backupId;
-    sentByteCounter = counters.getCounter("picture_mirror_bytes_sent");
+    sentByteCounter = context.counters().getCounter("picture_mirror_bytes_sent");
   }
 
   /** Returns whether the backup has attached, and has then been sent what it lacked. */

@@ -7,13 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.host.Clock;
-import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.replication.channel.SourceMonitor;
-import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /** The streams of which this post is a backup, and the decision to continue one. */
@@ -24,33 +19,17 @@ final class Mirrors {
   /** A relay that the subscriber misses is overdue here within this time, unless it is alive. */
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1_000;
 
-  private final Clock clock;
-  private final Counters counters;
-  private final ClusterSettings settings;
-  private final Replica replica;
+  private final StreamContext context;
   private final Links links;
   private final ClusterView view;
-  private final SourceMonitor sourceMonitor;
   private final Publisher publisher;
   private final Map<Long, Mirror> mirrorsByStream = new LinkedHashMap<>();
   private final List<MirrorDonation> donations = new ArrayList<>();
 
-  Mirrors(
-      Clock clock,
-      Counters counters,
-      ClusterSettings settings,
-      Replica replica,
-      Links links,
-      ClusterView view,
-      SourceMonitor sourceMonitor,
-      Publisher publisher) {
-    this.clock = clock;
-    this.counters = counters;
-    this.settings = settings;
-    this.replica = replica;
-    this.links = links;
-    this.view = view;
-    this.sourceMonitor = sourceMonitor;
+  Mirrors(StreamContext context, Publisher publisher) {
+    this.context = context;
+    links = context.links();
+    view = context.view();
     this.publisher = publisher;
   }
 
@@ -100,8 +79,8 @@ final class Mirrors {
       if (invite.epoch() > mirror.invite.epoch()) {
         mirror.removeRecordsAfter(invite.startCount());
       }
-      sourceMonitor.addSource(relayId);
-      sourceMonitor.removeSource(mirror.relayId);
+      context.sourceMonitor().addSource(relayId);
+      context.sourceMonitor().removeSource(mirror.relayId);
       mirror.relayId = relayId;
       mirror.invite = invite;
       mirror.waitingResume = null;
@@ -115,17 +94,17 @@ final class Mirrors {
     if (mirrorsByStream.values().stream().allMatch(Mirror::isReady)
         && view.getRoster().isMember(invite.donorId())
         && invite.donorId() != view.getLocalPostId()) {
-      Mirror added = new Mirror(settings, replica, relayId, invite);
-      added.lastNeededMillis = clock.getMonotonicMillis();
+      Mirror added = new Mirror(context, relayId, invite);
+      added.lastNeededMillis = context.clock().getMonotonicMillis();
       mirrorsByStream.put(getStreamId(invite.epoch()), added);
-      sourceMonitor.addSource(relayId);
-      counters.incrementCounter("picture_mirrors_started");
+      context.sourceMonitor().addSource(relayId);
+      context.counters().incrementCounter("picture_mirrors_started");
       links.sendMessage(invite.donorId(), new MirrorMessage.Fetch(invite.epoch()));
     }
   }
 
   private void applyMessage(Mirror mirror, MirrorMessage message) {
-    mirror.lastNeededMillis = clock.getMonotonicMillis();
+    mirror.lastNeededMillis = context.clock().getMonotonicMillis();
     if (!mirror.isReady()) {
       if (message instanceof MirrorMessage.Start start) {
         mirror.startSnapshot(start);
@@ -153,7 +132,8 @@ final class Mirrors {
       sendNoMirror(subscriberId, resume.epoch());
     } else if (resume.epoch() >= mirror.invite.epoch()) {
       mirror.waitingResume = resume;
-      mirror.resumeExpiryMillis = clock.getMonotonicMillis() + CONFIRMATION_TIMEOUT_MILLIS;
+      mirror.resumeExpiryMillis =
+          context.clock().getMonotonicMillis() + CONFIRMATION_TIMEOUT_MILLIS;
       resumeIfConfirmed(mirror);
     }
   }
@@ -161,7 +141,7 @@ final class Mirrors {
   private void resumeIfConfirmed(Mirror mirror) {
     HandshakeMessage.Resume resume = mirror.waitingResume;
     if (resume != null
-        && clock.getMonotonicMillis() < mirror.resumeExpiryMillis
+        && context.clock().getMonotonicMillis() < mirror.resumeExpiryMillis
         && (resume.isForced() || links.isOverdueEitherWay(mirror.relayId))) {
       resumeStream(mirror, resume);
     }
@@ -244,7 +224,7 @@ final class Mirrors {
 
   private void removeMirror(Mirror mirror) {
     mirrorsByStream.remove(getStreamId(mirror.invite.epoch()));
-    sourceMonitor.removeSource(mirror.relayId);
+    context.sourceMonitor().removeSource(mirror.relayId);
   }
 
   private void sendPosition(Mirror mirror, RecordHistory.@Nullable Position position) {

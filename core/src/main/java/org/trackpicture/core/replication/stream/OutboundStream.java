@@ -11,17 +11,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.facts.Scope;
-import org.trackpicture.core.host.Clock;
-import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.AsOfTimes;
-import org.trackpicture.core.replication.channel.Previews;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardDigests;
@@ -45,9 +41,7 @@ final class OutboundStream {
 
   final ReleaseSender releases;
   final RecordSender records;
-  private final Clock clock;
-  private final Counters counters;
-  private final ClusterSettings settings;
+  private final StreamContext context;
   private final Links links;
   private final ClusterView view;
   private final Replica replica;
@@ -70,37 +64,24 @@ final class OutboundStream {
   /** A restarted subscriber needs the changes up to this time before it shows anything. */
   private long confirmationEndMillis = Long.MIN_VALUE;
 
-  OutboundStream(
-      Clock clock,
-      Counters counters,
-      ClusterSettings settings,
-      Links links,
-      ClusterView view,
-      Replica replica,
-      Previews previews,
-      RecordSender records,
-      TrackEncoder encoder) {
-    this.clock = clock;
-    this.counters = counters;
-    this.settings = settings;
-    this.links = links;
-    this.view = view;
-    this.replica = replica;
+  OutboundStream(StreamContext context, RecordSender records, TrackEncoder encoder) {
+    this.context = context;
+    links = context.links();
+    view = context.view();
+    replica = context.replica();
     this.records = records;
     this.encoder = encoder;
     subscriptionsByShard = new Subscription[replica.getShardCount()];
-    releases = new ReleaseSender(links, replica, previews, records.peerId);
+    releases = new ReleaseSender(context, records.peerId);
     unsent = new UnsentChanges(encoder, this::findServedSubscription, this::takePreview);
     scanner = new ShardScanner(replica, encoder, unsent, filters);
-    frames =
-        new FrameSender(
-            clock, counters, links, view, replica, subscriptions, records, unsent, releases);
-    lastMaintenanceMillis = clock.getMonotonicMillis();
+    frames = new FrameSender(context, subscriptions, records, unsent, releases);
+    lastMaintenanceMillis = context.clock().getMonotonicMillis();
   }
 
   /** Restores the filters, cursors and seeded shards of {@code mirror}. */
   void restoreMirror(Mirror mirror, HandshakeMessage.Resume resume) {
-    releases.verifyDictionary(encoder, clock.getMonotonicMillis());
+    releases.verifyDictionary(encoder, context.clock().getMonotonicMillis());
     filters.setFilters(mirror.filters);
     resumedCursors.addAll(mirror.cursors.values());
     mirror.unseededIdsByShard.forEach(
@@ -186,7 +167,8 @@ final class OutboundStream {
   }
 
   private Subscription addSubscription(int shard, long watermark) {
-    Subscription subscription = new Subscription(shard, watermark, clock.getMonotonicMillis());
+    Subscription subscription =
+        new Subscription(shard, watermark, context.clock().getMonotonicMillis());
     subscriptions.put(shard, subscription);
     subscriptionsByShard[shard] = subscription;
     return subscription;
@@ -217,7 +199,7 @@ final class OutboundStream {
     }
     filters.setFilters(newFilters);
     filters.rebalanceIfDue(
-        replica, view.getPathBytesPerSecond(getPeerId()), clock.getMonotonicMillis());
+        replica, view.getPathBytesPerSecond(getPeerId()), context.clock().getMonotonicMillis());
     links.sendMessage(getPeerId(), new StreamMessage.WatchApplied());
   }
 
@@ -236,8 +218,8 @@ final class OutboundStream {
     startComparison(subscription, unseededIds);
     records.sendSeed(subscription, states);
     long partialCount = states.stream().filter(state -> state.version() == 0).count();
-    counters.getCounter("picture_states_seeded").add(states.size() - partialCount);
-    counters.getCounter("picture_ids_seeded").add(partialCount);
+    context.counters().getCounter("picture_states_seeded").add(states.size() - partialCount);
+    context.counters().getCounter("picture_ids_seeded").add(partialCount);
   }
 
   private void startComparison(Subscription subscription, IdSet unseededIds) {
@@ -354,7 +336,7 @@ final class OutboundStream {
     Grant grant = tailAgeMillis > UNSENT_TAIL_MILLIS ? view.getGrant(shard) : null;
     return grant != null
         && state.epoch() < grant.epoch()
-        && settings.precision().toMillis(state.observation().time())
+        && context.settings().precision().toMillis(state.observation().time())
             < view.getClusterTimeMillis() - tailAgeMillis;
   }
 
@@ -404,7 +386,7 @@ final class OutboundStream {
       if (grant != null
           && view.getLinkDelayMillis(grant.owner().postId()) >= MIN_LONG_DELAY_MILLIS) {
         String ownerName = view.getRoster().getPost(grant.owner().postId()).name();
-        shards.set(shard, !settings.shardMap().isHomeShard(shard, ownerName));
+        shards.set(shard, !context.settings().shardMap().isHomeShard(shard, ownerName));
       }
     }
     return shards;

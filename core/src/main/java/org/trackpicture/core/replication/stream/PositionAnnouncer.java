@@ -5,11 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.channel.AsOfTimes;
-import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardPosition;
 
@@ -38,9 +35,7 @@ final class PositionAnnouncer {
   private record Announcement(
       ShardPosition position, boolean isCurrent, boolean hasOmittedTombstones) {}
 
-  private final Clock clock;
-  private final ClusterView view;
-  private final Replica replica;
+  private final StreamContext context;
   private final Map<Integer, Subscription> subscriptions;
   private final boolean isWatchedOnly;
   private final ArrayDeque<Snapshot> snapshots = new ArrayDeque<>();
@@ -49,14 +44,8 @@ final class PositionAnnouncer {
   private long asOfClusterMillis;
 
   PositionAnnouncer(
-      Clock clock,
-      ClusterView view,
-      Replica replica,
-      Map<Integer, Subscription> subscriptions,
-      boolean isWatchedOnly) {
-    this.clock = clock;
-    this.view = view;
-    this.replica = replica;
+      StreamContext context, Map<Integer, Subscription> subscriptions, boolean isWatchedOnly) {
+    this.context = context;
     this.subscriptions = subscriptions;
     this.isWatchedOnly = isWatchedOnly;
   }
@@ -121,7 +110,8 @@ final class PositionAnnouncer {
     List<Item> items = new ArrayList<>(subscriptions.size());
     for (Subscription subscription : subscriptions.values()) {
       if (subscription.hasReached(requiredState) && !subscription.isIncomplete) {
-        items.add(new Item(subscription, replica.getShard(subscription.shard).getPosition()));
+        items.add(
+            new Item(subscription, context.replica().getShard(subscription.shard).getPosition()));
       }
     }
     snapshots.addLast(new Snapshot(nowMillis, items));
@@ -151,7 +141,7 @@ final class PositionAnnouncer {
       collectedIndexBound =
           subscription.hasOmittedTombstones
               ? ReplicaEntry.UNBOUNDED
-              : replica.getShard(subscription.shard).getCollectedIndexBound();
+              : context.replica().getShard(subscription.shard).getCollectedIndexBound();
     }
     announcements.put(
         subscription.shard,
@@ -162,7 +152,8 @@ final class PositionAnnouncer {
             position.watermark(),
             position.versionFloor(),
             isCurrent,
-            position.asOfMillis() + AsOfTimes.getClusterOffsetMillis(view, clock),
+            position.asOfMillis()
+                + AsOfTimes.getClusterOffsetMillis(context.view(), context.clock()),
             collectedIndexBound));
   }
 
@@ -190,6 +181,6 @@ final class PositionAnnouncer {
     asOfClusterMillis =
         Math.min(
             missingCount == 0 ? Long.MAX_VALUE : asOfClusterMillis,
-            asOfMillis + AsOfTimes.getClusterOffsetMillis(view, clock));
+            asOfMillis + AsOfTimes.getClusterOffsetMillis(context.view(), context.clock()));
   }
 }

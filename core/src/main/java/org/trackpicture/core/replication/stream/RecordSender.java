@@ -3,12 +3,9 @@ package org.trackpicture.core.replication.stream;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.codec.TrackEncoder;
-import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Channel;
-import org.trackpicture.core.link.Links;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 
@@ -21,26 +18,15 @@ final class RecordSender {
   final long epoch;
   final RecordHistory history;
 
-  private final Counters counters;
-  private final ClusterSettings settings;
-  private final Links links;
+  private final StreamContext context;
   private final ClusterView view;
   private final long startCount;
   private final List<MirrorSender> mirrors = new ArrayList<>();
   private int firstBackupId = SourceSelector.NONE;
 
-  RecordSender(
-      Counters counters,
-      ClusterSettings settings,
-      Links links,
-      ClusterView view,
-      int peerId,
-      long epoch,
-      RecordHistory history) {
-    this.counters = counters;
-    this.settings = settings;
-    this.links = links;
-    this.view = view;
+  RecordSender(StreamContext context, int peerId, long epoch, RecordHistory history) {
+    this.context = context;
+    view = context.view();
     this.peerId = peerId;
     this.epoch = epoch;
     this.history = history;
@@ -48,7 +34,7 @@ final class RecordSender {
   }
 
   void sendRecord(byte[] record, Frame.@Nullable Cursor cursor) {
-    links.sendMessage(peerId, Channel.PICTURE, record);
+    context.links().sendMessage(peerId, Channel.PICTURE, record);
     history.addRecord(new StreamRecord(record, cursor, null));
   }
 
@@ -60,8 +46,8 @@ final class RecordSender {
       history.removeOldRecords(0);
       return;
     }
-    links.sendMessage(peerId, Channel.PICTURE, record);
-    byte[] encodedStates = new TrackEncoder(settings.precision()).encodeFrame(states);
+    context.links().sendMessage(peerId, Channel.PICTURE, record);
+    byte[] encodedStates = new TrackEncoder(context.settings().precision()).encodeFrame(states);
     history.addRecord(
         new StreamRecord(
             record, null, new StreamRecord.Seed(encodedStates, subscription.unseededIds)));
@@ -75,7 +61,7 @@ final class RecordSender {
       if (view.getRoster().isMember(backupId)
           && backupId != view.getLocalPostId()
           && findMirror(backupId) == null) {
-        mirrors.add(new MirrorSender(counters, links, epoch, history, backupId));
+        mirrors.add(new MirrorSender(context, epoch, history, backupId));
       }
     }
   }
@@ -99,9 +85,11 @@ final class RecordSender {
       if (mirror.takeDueInvitation(nowMillis)) {
         mirror.donorId = canBackupDonate ? selectDonor(mirror) : view.getLocalPostId();
         boolean isFirst = mirror.backupId == firstBackupId;
-        links.sendMessage(
-            mirror.backupId,
-            new MirrorMessage.Invite(epoch, peerId, startCount, mirror.donorId, isFirst));
+        context
+            .links()
+            .sendMessage(
+                mirror.backupId,
+                new MirrorMessage.Invite(epoch, peerId, startCount, mirror.donorId, isFirst));
       }
       mirror.sendDueRecords(filters);
     }
@@ -116,7 +104,7 @@ final class RecordSender {
     return mirrors.stream()
         .filter(other -> other.isCurrent() && invited.donorId != view.getLocalPostId())
         .map(other -> other.backupId)
-        .filter(backupId -> !links.isSuspected(backupId))
+        .filter(backupId -> !context.links().isSuspected(backupId))
         .findFirst()
         .orElse(view.getLocalPostId());
   }

@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.host.Clock;
-import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.placement.PlacementPolicy;
@@ -19,7 +17,7 @@ import org.trackpicture.core.replication.channel.AsOfTimes;
  * mirror delays the picture by up to 30 s, so it needs a relay that does not work while other posts
  * do. In particular, the relay is kept across an outage of this post's own link.
  */
-final class RelaySelector {
+public final class RelaySelector {
 
   private static final int NONE = SourceSelector.NONE;
   private static final long REPLACEMENT_DELAY_MILLIS = 3_000;
@@ -45,8 +43,7 @@ final class RelaySelector {
   /** After an outage or a degradation of its link, a post's view is wrong for this long. */
   private static final long VIEW_RECOVERY_MILLIS = 4_000;
 
-  private final Clock clock;
-  private final Counters counters;
+  private final StreamContext context;
   private final Links links;
   private final ClusterView view;
   private final long startMillis;
@@ -67,27 +64,25 @@ final class RelaySelector {
   /** Since when a post that could replace a missing, unusable or silent relay has existed, or 0. */
   private long replaceableSinceMillis;
 
-  RelaySelector(
-      Clock clock, Counters counters, Links links, ClusterView view, IntPredicate hasMirror) {
-    this.clock = clock;
-    this.counters = counters;
+  RelaySelector(StreamContext context, IntPredicate hasMirror) {
+    this.context = context;
+    links = context.links();
+    view = context.view();
     this.hasMirror = hasMirror;
-    this.links = links;
-    this.view = view;
-    startMillis = clock.getMonotonicMillis();
+    startMillis = context.clock().getMonotonicMillis();
   }
 
-  int getRelayId() {
+  public int getRelayId() {
     return relayId;
   }
 
   /** Returns the first and the second backup. Each can be {@link #NONE}. */
-  List<Integer> getBackupIds() {
+  public List<Integer> getBackupIds() {
     return List.of(backupIds[0], backupIds[1]);
   }
 
   /** Returns the relay, or its probable successor if the relay is overdue or unusable. */
-  int predictRelayId() {
+  public int predictRelayId() {
     return relayId == NONE || (isUsable(relayId) && !links.isOverdue(relayId))
         ? relayId
         : selectSuccessor();
@@ -275,19 +270,19 @@ final class RelaySelector {
   private boolean isColdStart() {
     int[] otherIds = getPeerIds().filter(postId -> postId != relayId && isUsable(postId)).toArray();
     return (!view.isEligible(view.getLocalPostId())
-            || clock.getMonotonicMillis() - startMillis < COLD_START_MILLIS)
+            || context.clock().getMonotonicMillis() - startMillis < COLD_START_MILLIS)
         && 2 * IntStream.of(otherIds).filter(view::isEligible).count() < otherIds.length;
   }
 
   void setRelay(int postId) {
     if (postId != relayId) {
-      counters.incrementCounter("picture_relay_changes");
+      context.counters().incrementCounter("picture_relay_changes");
     }
 
     nextRankingMillis =
         postId == NONE
             ? Long.MIN_VALUE
-            : clock.getMonotonicMillis()
+            : context.clock().getMonotonicMillis()
                 + (hasJustDegraded() ? VIEW_RECOVERY_MILLIS : 2 * TimeBase.REFRESH_INTERVAL_MILLIS);
     links.resumeSession(postId);
     wasRelaySecondBackup = postId == relayId ? wasRelaySecondBackup : postId == backupIds[1];

@@ -9,7 +9,6 @@ import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.host.TimeBase;
-import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.Previews;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
@@ -27,9 +26,8 @@ final class ReleaseSender {
   /** Limits the lists of late shards to 3% of a radio. */
   private static final int MILLIS_PER_LATE_SHARD = 2;
 
-  private final Links links;
+  private final StreamContext context;
   private final Replica replica;
-  private final Previews previews;
   private final int peerId;
 
   /** When each frame with previews was sent, after the first {@link #savedFrameCount}. */
@@ -53,10 +51,9 @@ final class ReleaseSender {
 
   private long nextSendMillis;
 
-  ReleaseSender(Links links, Replica replica, Previews previews, int peerId) {
-    this.links = links;
-    this.replica = replica;
-    this.previews = previews;
+  ReleaseSender(StreamContext context, int peerId) {
+    this.context = context;
+    replica = context.replica();
     this.peerId = peerId;
     previewMillis = new long[replica.getShardCount()];
     Arrays.fill(previewMillis, Long.MIN_VALUE);
@@ -96,7 +93,7 @@ final class ReleaseSender {
 
   /** Returns the preview of {@code entry} for the frame that is being encoded, if it has one. */
   @Nullable TrackState takePreview(ReplicaEntry entry, long nowMillis) {
-    TrackState state = previews.findState(entry);
+    TrackState state = context.previews().findState(entry);
     if (state != null) {
       previewMillis[entry.shard] = nowMillis;
     }
@@ -105,7 +102,7 @@ final class ReleaseSender {
 
   /** The preview would otherwise stay on the heap until the track's next one. */
   void forgetSavedPreview(ReplicaEntry entry) {
-    previews.findState(entry);
+    context.previews().findState(entry);
   }
 
   void addFrame(long nowMillis) {
@@ -121,7 +118,7 @@ final class ReleaseSender {
   private void discardShard(int shard) {
     if (!discardedShards.get(shard)) {
       discardedShards.set(shard);
-      links.sendMessage(peerId, new StreamMessage.Resubscribe(shard));
+      context.links().sendMessage(peerId, new StreamMessage.Resubscribe(shard));
     }
   }
 
@@ -150,7 +147,7 @@ final class ReleaseSender {
     if (isNew || nowMillis >= repetitionMillis) {
       lastRelease = release;
       repetitionMillis = nowMillis + TimeBase.HEARTBEAT_MILLIS;
-      links.sendUnorderedMessage(peerId, release);
+      context.links().sendUnorderedMessage(peerId, release);
     }
     return isNew;
   }
@@ -163,7 +160,9 @@ final class ReleaseSender {
     for (int shard = 0; shard < counts.length; shard++) {
       minCount = Math.min(minCount, counts[shard]);
       frameCount =
-          previews.lateShards.get(shard) ? frameCount : Math.min(frameCount, counts[shard]);
+          context.previews().lateShards.get(shard)
+              ? frameCount
+              : Math.min(frameCount, counts[shard]);
     }
     frameMillis.subList(0, (int) (minCount - savedFrameCount)).clear();
     savedFrameCount = minCount;
@@ -181,7 +180,7 @@ final class ReleaseSender {
 
   /** Returns the number of frames that were sent before the oldest unsaved preview arrived. */
   private long countSavedFrames(int shard) {
-    long sinceMillis = previews.unsavedSinceMillis[shard];
+    long sinceMillis = context.previews().unsavedSinceMillis[shard];
     int count = frameMillis.size();
     while (count > 0
         && previewMillis[shard] >= sinceMillis

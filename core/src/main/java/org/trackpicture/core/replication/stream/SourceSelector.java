@@ -4,8 +4,6 @@ import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.host.Clock;
-import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
 
@@ -29,8 +27,7 @@ final class SourceSelector {
    */
   private static final long PATH_FAILURE_MILLIS = 500;
 
-  private final Clock clock;
-  private final Links links;
+  private final StreamContext context;
   private final ClusterView view;
   private final Replica replica;
   private final int firstCandidateOffset;
@@ -45,12 +42,10 @@ final class SourceSelector {
   /** Per shard, the preferred source that was found silent, or {@link #NONE}. */
   private final int[] silentSourceIds;
 
-  SourceSelector(
-      Clock clock, Links links, ClusterView view, RandomGenerator random, Replica replica) {
-    this.clock = clock;
-    this.links = links;
-    this.replica = replica;
-    this.view = view;
+  SourceSelector(StreamContext context, RandomGenerator random) {
+    this.context = context;
+    view = context.view();
+    replica = context.replica();
     firstCandidateOffset = random.nextInt(1 << 16);
     unusableSinceMillis = new long[replica.getShardCount()];
     trialEndMillis = new long[replica.getShardCount()];
@@ -93,7 +88,7 @@ final class SourceSelector {
       unusableSinceMillis[shard] = 0;
       return preferredId;
     }
-    long nowMillis = clock.getMonotonicMillis();
+    long nowMillis = context.clock().getMonotonicMillis();
     if (unusableSinceMillis[shard] == 0 || nowMillis - quorumRegainedMillis < PATH_FAILURE_MILLIS) {
       unusableSinceMillis[shard] = nowMillis;
     }
@@ -111,20 +106,21 @@ final class SourceSelector {
 
   /** Leaves the owner's beacon time to arrive, also if its timeout is longer than this post's. */
   private long getPathFailureMillis(int sourceId) {
-    long beaconMillis = links.getRoundTripMillis(sourceId) * 3 / 2;
+    long beaconMillis = context.links().getRoundTripMillis(sourceId) * 3 / 2;
     return Math.min(STANDBY_REPLACEMENT_MILLIS, Math.max(PATH_FAILURE_MILLIS, beaconMillis));
   }
 
   /** A peer that is no longer monitored is not suspected, so a silent one must be heard again. */
   private boolean isUsable(int shard, int peerId) {
     boolean isSilent =
-        links.isSuspected(peerId) || (silentSourceIds[shard] == peerId && !links.isHeard(peerId));
+        context.links().isSuspected(peerId)
+            || (silentSourceIds[shard] == peerId && !context.links().isHeard(peerId));
     silentSourceIds[shard] = isSilent ? peerId : NONE;
     return !isSilent;
   }
 
   private int selectReplica(int shard, int currentId, int preferredId, boolean isLoading) {
-    long nowMillis = clock.getMonotonicMillis();
+    long nowMillis = context.clock().getMonotonicMillis();
     if (currentId != NONE && currentId != preferredId && isCandidate(currentId)) {
       boolean isDelivering =
           nowMillis - replica.getShard(shard).getAsOfMillis() < SourceMonitor.SOURCE_TRIAL_MILLIS;
@@ -155,6 +151,6 @@ final class SourceSelector {
     return postId != view.getLocalPostId()
         && view.getRoster().isMember(postId)
         && view.isReachable(postId)
-        && !links.isSuspected(postId);
+        && !context.links().isSuspected(postId);
   }
 }

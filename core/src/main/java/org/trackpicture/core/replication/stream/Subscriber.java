@@ -9,14 +9,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.host.Clock;
-import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.replication.channel.SourceMonitor;
-import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.track.TrackFilter;
 
 /**
@@ -32,15 +27,12 @@ final class Subscriber {
    */
   private static final int MAX_WATCHED_FILTER_COUNT = 1_024;
 
-  private final Clock clock;
+  final RelaySelector relaySelector;
+
+  private final StreamContext context;
   private final RandomGenerator random;
-  private final Counters counters;
-  private final ClusterSettings settings;
   private final Links links;
   private final ClusterView view;
-  private final SourceMonitor sourceMonitor;
-  private final Replica replica;
-  private final RelaySelector relaySelector;
   private final SourceSelector sourceSelector;
   private final Map<Integer, InboundStream> streamsByPeer = new TreeMap<>();
   private final int[] sourceIds;
@@ -55,31 +47,15 @@ final class Subscriber {
   private boolean isApplyingMessage;
   private long rateSettledMillis = Long.MIN_VALUE;
 
-  Subscriber(
-      Clock clock,
-      RandomGenerator random,
-      Counters counters,
-      ClusterSettings settings,
-      Links links,
-      ClusterView view,
-      SourceMonitor sourceMonitor,
-      Replica replica) {
-    this.clock = clock;
+  Subscriber(StreamContext context, RandomGenerator random) {
+    this.context = context;
+    links = context.links();
+    view = context.view();
     this.random = random;
-    this.counters = counters;
-    this.settings = settings;
-    this.links = links;
-    this.view = view;
-    this.sourceMonitor = sourceMonitor;
-    this.replica = replica;
-    relaySelector = new RelaySelector(clock, counters, links, view, this::isMirroredAt);
-    sourceSelector = new SourceSelector(clock, links, view, random, replica);
-    sourceIds = new int[replica.getShardCount()];
+    relaySelector = new RelaySelector(context, this::isMirroredAt);
+    sourceSelector = new SourceSelector(context, random);
+    sourceIds = new int[context.replica().getShardCount()];
     Arrays.fill(sourceIds, NONE);
-  }
-
-  RelaySelector getRelaySelector() {
-    return relaySelector;
   }
 
   /** {@code filters} are in the order in which their consoles connected. */
@@ -87,7 +63,7 @@ final class Subscriber {
     Set<TrackFilter> previousFilters = new HashSet<>(watchedFilters);
     watchedFilters = filters.stream().distinct().limit(MAX_WATCHED_FILTER_COUNT).toList();
     if (!previousFilters.containsAll(watchedFilters)) {
-      replica.resetWatchedAsOf();
+      context.replica().resetWatchedAsOf();
     }
     streamsByPeer.values().forEach(stream -> stream.setFilters(watchedFilters));
   }
@@ -147,7 +123,7 @@ final class Subscriber {
     addStream(resumed);
     requester.onResumed(resumed);
     relaySelector.setRelay(peerId);
-    counters.incrementCounter("picture_streams_resumed");
+    context.counters().incrementCounter("picture_streams_resumed");
   }
 
   void onMirrorStatus(int peerId, HandshakeMessage.MirrorStatus status) {
@@ -269,33 +245,28 @@ final class Subscriber {
       return;
     }
     if (backup == null) {
-      backup = new BackupRequester(links, replica, stream);
+      backup = new BackupRequester(context, stream);
     }
     backup.runDueTasks(relaySelector.getBackupIds(), relaySelector.isLeavingRelay());
   }
 
   private void openStream(int peerId) {
-    long epoch =
-        HandshakeMessage.getStreamId(random.nextLong() >>> Byte.SIZE)
-            << HandshakeMessage.CHANGE_COUNT_BITS;
+    long epoch = random.nextLong() >>> Byte.SIZE & -1L << HandshakeMessage.CHANGE_COUNT_BITS;
     links.sendMessage(peerId, new HandshakeMessage.Open(epoch));
     addStream(
         new InboundStream(
-            clock,
-            counters,
-            links,
-            view,
-            replica,
+            context,
             peerId,
             epoch,
             new RecordHistory(RecordHistory.Position.START),
-            new RecordApplier(clock, counters, settings, view, replica)));
+            new RecordApplier(
+                context.clock(), context.counters(), context.settings(), view, context.replica())));
   }
 
   private void addStream(InboundStream stream) {
     streamsByPeer.put(stream.sourceId, stream);
     stream.setFilters(watchedFilters);
-    sourceMonitor.addSource(stream.sourceId);
+    context.sourceMonitor().addSource(stream.sourceId);
   }
 
   private void closeStream(InboundStream stream) {
@@ -309,6 +280,6 @@ final class Subscriber {
 
   private void removeStream(InboundStream stream) {
     streamsByPeer.remove(stream.sourceId);
-    sourceMonitor.removeSource(stream.sourceId);
+    context.sourceMonitor().removeSource(stream.sourceId);
   }
 }

@@ -25,8 +25,8 @@ class MirrorTest {
   MirrorTest() {
     cluster.separatePairFromRelays(radio);
     relay = cluster.getPost(radio.dissemination.getRelayId());
-    backup = cluster.getPost(radio.dissemination.getBackupIds().get(0));
-    secondBackup = cluster.getPost(radio.dissemination.getBackupIds().get(1));
+    backup = cluster.getPost(radio.dissemination.getRelaySelector().getBackupIds().get(0));
+    secondBackup = cluster.getPost(radio.dissemination.getRelaySelector().getBackupIds().get(1));
     cluster.saveReports("track", TRACK_COUNT);
     cluster.runUntilConverged(10_000);
     cluster.load =
@@ -87,7 +87,7 @@ class MirrorTest {
     cluster.runFor(1_000);
     cluster.posts.forEach(post -> post.senderIds.clear());
     cluster.runFor(10_000);
-    List<Integer> backupIds = radio.dissemination.getBackupIds();
+    List<Integer> backupIds = radio.dissemination.getRelaySelector().getBackupIds();
     FakePost next = cluster.getPost(backupIds.get(1 - backupIds.indexOf(secondBackup.id)));
     assertThat(next.senderIds).contains(secondBackup.id);
 

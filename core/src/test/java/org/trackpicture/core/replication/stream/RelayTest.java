@@ -159,7 +159,7 @@ class RelayTest {
     cluster.runFor(30_000);
 
     assertThat(radio.dissemination.getRelayId()).isEqualTo(relayId);
-    assertThat(radio.dissemination.getBackupIds()).containsOnly(-1);
+    assertThat(radio.dissemination.getRelaySelector().getBackupIds()).containsOnly(-1);
   }
 
   @Test

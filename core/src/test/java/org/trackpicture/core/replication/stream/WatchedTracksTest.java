@@ -122,7 +122,7 @@ class WatchedTracksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
+  @ValueSource(ints = {1, 2, 3})
   void watchedLagFallsAfterARelayChangeWhileALargePictureStaysBehind(int lostPostCount) {
     cluster.separatePairFromRelays(radio);
     cluster.saveReports("bulk", 120_000);
@@ -139,7 +139,7 @@ class WatchedTracksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
+  @ValueSource(ints = {1, 2, 3})
   void tracksThatLeftFilterDuringRelayChangeDoNotWaitForBacklog(int lostPostCount) {
     radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
     showTracksInArea();
@@ -151,7 +151,7 @@ class WatchedTracksTest {
 
     assertThat(radio.shownById.size()).isLessThan(30_000);
     assertThat(getShownTracksInArea()).isEmpty();
-    assertThat(radio.getCount(LISTED_COUNTER)).isLessThanOrEqualTo(lostPostCount == 1 ? 0 : 20);
+    assertThat(radio.getCount(LISTED_COUNTER)).isLessThanOrEqualTo(lostPostCount < 3 ? 0 : 20);
     assertThat(radio.dissemination.getStatus().watchedLagMillis()).isLessThan(1_500);
   }
 
