@@ -10,7 +10,12 @@ import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.Links;
 
 /** Chooses the peers that a radio monitors: its hubs, and the candidates that could become one. */
-final class HubSelector {
+record HubSelector(
+    Clock clock,
+    Links links,
+    LocalPost localPost,
+    Announcements announcements,
+    Reachability reachability) {
   /** Heartbeats to twice this many silent peers take 14% of a 256 kbit/s uplink. */
   private static final int GROUP_SIZE = 12;
 
@@ -18,25 +23,6 @@ final class HubSelector {
 
   /** Four frames of a relay. */
   private static final long MAX_RELAY_SILENCE_MILLIS = 450;
-
-  private final Clock clock;
-  private final Links links;
-  private final LocalPost localPost;
-  private final Announcements announcements;
-  private final Reachability reachability;
-
-  HubSelector(
-      Clock clock,
-      Links links,
-      LocalPost localPost,
-      Announcements announcements,
-      Reachability reachability) {
-    this.clock = clock;
-    this.links = links;
-    this.localPost = localPost;
-    this.announcements = announcements;
-    this.reachability = reachability;
-  }
 
   /**
    * Returns the peers to monitor. While a fast hub tells which posts are alive, one candidate is

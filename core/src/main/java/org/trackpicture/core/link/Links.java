@@ -29,17 +29,13 @@ public interface Links {
    * Attaches a short {@code message} of the picture to the next one, and delivers it even while
    * earlier ones are missing. It replaces one that has not left. Later ordered messages follow it.
    */
-  default void sendUnorderedMessage(int peerId, ChannelMessage message) {
-    sendMessage(peerId, message);
-  }
+  void sendUnorderedMessage(int peerId, ChannelMessage message);
 
   /**
    * Transmits {@code message} now and once. It can be lost, duplicated or reordered. Returns false
    * if it exceeds a datagram or the uplink's spare rate.
    */
-  default boolean trySendOneWayMessage(int peerId, byte[] message) {
-    return false;
-  }
+  boolean trySendOneWayMessage(int peerId, byte[] message);
 
   /**
    * Returns how many bytes {@code channel} can take now without building a queue: 0 while the pacer
@@ -51,17 +47,13 @@ public interface Links {
    * Returns how many more bytes of the picture fit the datagrams that the peer's downlink takes at
    * the next poll. A sender that writes no more than this has no data waiting in the link layer.
    */
-  default int getImmediateCapacityBytes(int peerId) {
-    return getSendCapacityBytes(peerId, Channel.PICTURE) > 0 ? Segment.MAX_PAYLOAD_BYTES : 0;
-  }
+  int getImmediateCapacityBytes(int peerId);
 
   /** Returns whether the uplink has idle capacity for a transfer for which no update waits. */
-  default boolean canSendBackground() {
-    return true;
-  }
+  boolean canSendBackground();
 
   /** Counts {@code byteCount} queued bytes against {@link #canSendBackground}. */
-  default void recordBackgroundBytes(int byteCount) {}
+  void recordBackgroundBytes(int byteCount);
 
   /** Returns the bytes of {@code channel} that are queued and not yet transmitted once. */
   long getQueuedBytes(int peerId, Channel channel);
@@ -78,7 +70,7 @@ public interface Links {
    * After a failover from a fast to a slow bearer, the peers get new sessions one at a time. This
    * gives {@code peerId} its turn now.
    */
-  default void resumeSession(int peerId) {}
+  void resumeSession(int peerId);
 
   void setInterest(int peerId, Interest interest, boolean isMonitored);
 
@@ -87,10 +79,10 @@ public interface Links {
    * channel only at the interval of {@link Interest#MEMBERSHIP}. This post's timeouts follow that
    * interval, and those of the peer do not change.
    */
-  default void setLazy(int peerId, boolean isLazy) {}
+  void setLazy(int peerId, boolean isLazy);
 
   /** Offers the other peers the part of the downlink that {@code peerId} has stopped using. */
-  default void releaseShare(int peerId) {}
+  void releaseShare(int peerId);
 
   /** Returns whether {@code peerId} was heard within its adaptive timeout. */
   boolean isHeard(int peerId);
@@ -114,9 +106,7 @@ public interface Links {
   boolean isOverdue(int peerId);
 
   /** Returns whether the newest datagram of {@code peerId} says that it does not hear this post. */
-  default boolean isUnheardBy(int peerId) {
-    return false;
-  }
+  boolean isUnheardBy(int peerId);
 
   /** Returns whether {@code peerId} is overdue, or last said that it does not hear this post. */
   default boolean isOverdueEitherWay(int peerId) {
@@ -139,15 +129,13 @@ public interface Links {
    * this post has confirmed to it may have ended. Unlike a message, the mark cannot be lost while
    * later datagrams arrive.
    */
-  default void withdrawConfirmation(int peerId, long endMillis) {}
+  void withdrawConfirmation(int peerId, long endMillis);
 
   /**
    * Returns when the newest datagram of {@code peerId} without the mark of {@link
    * #withdrawConfirmation} arrived, less its time in queues, or 0.
    */
-  default long getLastConfirmedMillis(int peerId) {
-    return getLastHeardMillis(peerId);
-  }
+  long getLastConfirmedMillis(int peerId);
 
   /** Returns the smoothed round trip, or a conservative estimate before the first sample. */
   long getRoundTripMillis(int peerId);
@@ -162,26 +150,18 @@ public interface Links {
   java.util.OptionalLong getPeerWallOffsetMillis(int peerId);
 
   /** Returns the peer's cluster time, or null unless it was read recently. */
-  default @Nullable ClockReading getPeerClockReading(int peerId) {
-    return null;
-  }
+  @Nullable ClockReading getPeerClockReading(int peerId);
 
   /** Sets the cluster time that this post tells its peers. */
-  default void setOwnClockReading(ClockReading reading) {}
+  void setOwnClockReading(ClockReading reading);
 
   /** Returns the rate that {@code peerId} last stated, which arrives before any message. */
-  default int getPeerKbps(int peerId) {
-    return Integer.MAX_VALUE;
-  }
+  int getPeerKbps(int peerId);
 
-  default BearerStatus getBearerStatus() {
-    return BearerStatus.PRIMARY;
-  }
+  BearerStatus getBearerStatus();
 
   /** Returns the path to {@code peerId}, or null if the two posts share no network. */
-  default @Nullable BearerPair getBearerPair(int peerId) {
-    return BearerPair.PRIMARY;
-  }
+  @Nullable BearerPair getBearerPair(int peerId);
 
   /** Returns the measured rate of this post's current bearer, at most its configured rate. */
   int getMeasuredKbps();

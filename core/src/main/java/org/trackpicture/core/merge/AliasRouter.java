@@ -18,22 +18,11 @@ import org.trackpicture.core.track.TrackState;
  * Submits each request for an alias to its primary. The post's picture gives the first target, and
  * an owner that knows better names the next one in its refusal.
  */
-public final class AliasRouter {
+public record AliasRouter(
+    Clock clock, ClusterSettings settings, MergeIndex index, Ingress ingress) {
   private static final int MAX_ATTEMPT_COUNT = 5;
 
   private record Attempt(String clientId, long deadlineMillis, int number) {}
-
-  private final Clock clock;
-  private final ClusterSettings settings;
-  private final MergeIndex index;
-  private final Ingress ingress;
-
-  public AliasRouter(Clock clock, ClusterSettings settings, MergeIndex index, Ingress ingress) {
-    this.clock = clock;
-    this.settings = settings;
-    this.index = index;
-    this.ingress = ingress;
-  }
 
   /** As {@link Ingress#submitRequests(String, long, List, Consumer)}. */
   public void submitRequests(

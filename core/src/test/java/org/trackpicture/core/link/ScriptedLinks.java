@@ -8,7 +8,7 @@ import java.util.Queue;
 import org.trackpicture.core.host.Clock;
 
 /** Links that only record their messages, with detectors whose verdicts a test sets. */
-public final class ScriptedLinks implements Links {
+public final class ScriptedLinks implements SimpleLinks {
   public static final long TIMEOUT_MILLIS = 600;
 
   public record Sent(int peerId, Channel channel, byte[] bytes) {}

@@ -11,12 +11,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.trackpicture.core.link.Channel;
-import org.trackpicture.core.link.Links;
 import org.trackpicture.core.link.PathMeasurement;
 import org.trackpicture.core.link.PathQuality;
+import org.trackpicture.core.link.SimpleLinks;
 
 /** One post's reliable links: a fixed delay, and a rate limit at the receiver's downlink. */
-public final class FakeLinks implements Links {
+public final class FakeLinks implements SimpleLinks {
   public static final long DELAY_MILLIS = 100;
   private static final long MAX_QUEUE_MILLIS = 40;
 
