@@ -6,13 +6,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import org.trackpicture.core.post.AdminCommand;
-import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.post.PostStatus;
-import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
-import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.server.post.ForwardingPostHandle;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.task.TaskErrors;
 
@@ -20,7 +17,7 @@ import org.trackpicture.server.task.TaskErrors;
  * Passes every submission's results to {@code contacts}, whichever protocol it came by. A cut-off
  * post does not wait for the result of a report that it cannot save, since that can take 4.5 s.
  */
-public final class LocalContactRecorder implements PostHandle {
+public final class LocalContactRecorder implements ForwardingPostHandle {
   /** A post that loses its link notices that after about this time. */
   private static final long FIRST_CHECK_DELAY_MILLIS = 1_000;
 
@@ -124,37 +121,7 @@ public final class LocalContactRecorder implements PostHandle {
   }
 
   @Override
-  public CompletableFuture<AdminResult> executeAdminCommand(AdminCommand command) {
-    return post.executeAdminCommand(command);
-  }
-
-  @Override
-  public void setWatchedFilters(List<TrackFilter> filters) {
-    post.setWatchedFilters(filters);
-  }
-
-  @Override
-  public void shareUnsavedFacts(List<UnsavedFactsExchange.Entry> entries) {
-    post.shareUnsavedFacts(entries);
-  }
-
-  @Override
-  public PostStatus getStatus() {
-    return post.getStatus();
-  }
-
-  @Override
-  public double getSlowdown() {
-    return post.getSlowdown();
-  }
-
-  @Override
-  public long getMonotonicMillis() {
-    return post.getMonotonicMillis();
-  }
-
-  @Override
-  public long getClusterTimeMillis() {
-    return post.getClusterTimeMillis();
+  public PostHandle post() {
+    return post;
   }
 }

@@ -1,21 +1,16 @@
 package org.trackpicture.server.runtime;
 
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
-import org.trackpicture.core.post.PostStatus;
-import org.trackpicture.core.post.UnsavedFactsExchange;
-import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.Result;
-import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.server.config.SignedRevocation;
+import org.trackpicture.server.post.ForwardingPostHandle;
 import org.trackpicture.server.post.PostHandle;
 
 /** Applies and stores a credential's revocation at this post before it asks a quorum. */
 record RevocationRecorder(PostHandle post, RevocationHistory history, RevocationFiles files)
-    implements PostHandle {
+    implements ForwardingPostHandle {
   @Override
   public CompletableFuture<AdminResult> executeAdminCommand(AdminCommand command) {
     if (!(command instanceof AdminCommand.RevokeCredential revoke)) {
@@ -60,46 +55,5 @@ record RevocationRecorder(PostHandle post, RevocationHistory history, Revocation
 
   private static CompletableFuture<AdminResult> refuseCommand(String detail) {
     return CompletableFuture.completedFuture(new AdminResult(false, detail));
-  }
-
-  @Override
-  public CompletableFuture<List<Result>> submitRequests(String clientId, List<Request> requests) {
-    return post.submitRequests(clientId, requests);
-  }
-
-  @Override
-  public CompletableFuture<List<Result>> submitRequests(
-      String clientId, long elapsedMillis, List<Request> requests) {
-    return post.submitRequests(clientId, elapsedMillis, requests);
-  }
-
-  @Override
-  public void setWatchedFilters(List<TrackFilter> filters) {
-    post.setWatchedFilters(filters);
-  }
-
-  @Override
-  public void shareUnsavedFacts(List<UnsavedFactsExchange.Entry> entries) {
-    post.shareUnsavedFacts(entries);
-  }
-
-  @Override
-  public PostStatus getStatus() {
-    return post.getStatus();
-  }
-
-  @Override
-  public long getClusterTimeMillis() {
-    return post.getClusterTimeMillis();
-  }
-
-  @Override
-  public double getSlowdown() {
-    return post.getSlowdown();
-  }
-
-  @Override
-  public long getMonotonicMillis() {
-    return post.getMonotonicMillis();
   }
 }
