@@ -166,6 +166,9 @@ final class ChangeSetCoder {
     float period = track.getPeriod(slot);
     int now = stream.frameMillis - stream.holdMillis;
     int startTime = updateExaminedTime(slot) - dueTime;
+    if (stream.maxAgeMillis > 0) {
+      startTime = Math.max(startTime, now - stream.maxAgeMillis - dueTime);
+    }
     // The window is measured from the nearest report that the track has not yet missed.
     int missCount = period == 0 ? 0 : Math.max(0, (int) (startTime / period + 0.6f));
     float classesPerMillisecond = 2.5f * Float.intBitsToFloat(spreadAndClass);
@@ -189,7 +192,9 @@ final class ChangeSetCoder {
         != 0) {
       return true;
     }
-    track.setSchedule(slot, EXAMINED_TIME, dueTime + Math.max(startTime, now - dueTime));
+    if (stream.maxAgeMillis == 0) {
+      track.setSchedule(slot, EXAMINED_TIME, dueTime + Math.max(startTime, now - dueTime));
+    }
     if (startTime
         > MAX_OVERDUE_MILLIS
             + (period == 0 ? MAX_PERIOD_MILLIS : MAX_MISSED_PERIOD_COUNT * period)) {

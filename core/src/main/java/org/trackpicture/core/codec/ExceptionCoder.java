@@ -28,7 +28,7 @@ final class ExceptionCoder {
   static final int ACCURACY_CHANGED = 256;
 
   private static final int EXCEPTION_BITS = 9;
-  private static final int CAUSE_BITS = 3;
+  private static final int CAUSE_BITS = 2;
 
   /** The exceptions that follow from a track's own sensors, and so do not come in runs. */
   private static final int SENSOR_EXCEPTIONS = UNROUNDED | ACCURACY_CHANGED;
@@ -36,17 +36,15 @@ final class ExceptionCoder {
   private final StreamState stream;
   private final TrackDictionary dictionary;
   private final AccuracyCoder accuracyCoder;
-  private final OwnershipCoder ownershipCoder;
   private final int[] flagWeights;
   private final ValueModel model;
 
-  /** Those of the previous update. Drops and changes of owner come in runs. */
+  /** Those of the previous update. Drops come in runs. */
   private final int[] lastExceptions;
 
-  ExceptionCoder(StreamState stream, AccuracyCoder accuracyCoder, OwnershipCoder ownershipCoder) {
+  ExceptionCoder(StreamState stream, AccuracyCoder accuracyCoder) {
     this.stream = stream;
     this.accuracyCoder = accuracyCoder;
-    this.ownershipCoder = ownershipCoder;
     dictionary = stream.dictionary;
     flagWeights =
         stream.createLearnedArray(
@@ -65,10 +63,7 @@ final class ExceptionCoder {
       stream.variables.selectSlot(slot);
       historyClass = accuracyCoder.getHistoryClass();
     }
-    int causes =
-        toBit(ownershipCoder.isOutdated(dictionary.getOwnership(slot), dictionary.getShard(slot)))
-            | toBit(steps.isNoisy()) << 1
-            | toBit(lastExceptions[0] != 0) << 2;
+    int causes = toBit(steps.isNoisy()) | toBit(lastExceptions[0] != 0) << 1;
     int context =
         (historyClass << ObservationFields.FIELD_MASK_BITS | fieldMask) << CAUSE_BITS | causes;
     if (Logistic.codeBit(stream.coder, flagWeights, context, toBit(exceptions != 0)) == 0) {

@@ -96,7 +96,8 @@ final class FrameCoder {
     lastHeader[GROUP] = stream.group;
     stream.frameTime += codeHeaderField(INTERVAL, plan.time - stream.frameTime);
     codeHeaderField(FIRST_HOLD + stream.group, plan.holdMillis / HOLD_UNIT_MILLIS);
-    stream.holdMillis = lastHeader[FIRST_HOLD + stream.group] * HOLD_UNIT_MILLIS;
+    stream.holdMillis = Math.max(0, lastHeader[FIRST_HOLD + stream.group] * HOLD_UNIT_MILLIS);
+    stream.maxAgeMillis = Math.max(0, -lastHeader[FIRST_HOLD + stream.group] * HOLD_UNIT_MILLIS);
     int unitMillis = stream.precision.millisPerTimeUnit;
     int fraction = (plan.extraMillis << TIME_FRACTION_BITS) / unitMillis;
     fraction = fullHeaderModel.selectContext(GROUP).codeSymbol(fraction, TIME_FRACTION_BITS);
@@ -109,7 +110,7 @@ final class FrameCoder {
     long result =
         lastHeader[field]
             + fullHeaderModel.selectContext(field).codeSigned(value - lastHeader[field]);
-    lastHeader[field] = Math.max(0, Quantizers.limitMagnitude(result, 1000));
+    lastHeader[field] = Math.max(field == INTERVAL ? 0 : -1000, Quantizers.limitMagnitude(result, 1000));
     return result;
   }
 

@@ -12,6 +12,7 @@ final class OwnershipCoder {
   private static final int RECENT_COUNT = 63;
 
   private enum Field {
+    IS_ADOPTED,
     IS_NEWEST,
     RANK,
     EPOCH,
@@ -44,8 +45,16 @@ final class OwnershipCoder {
   }
 
   /** Returns whether another track of {@code shard} has moved on from {@code pair}. */
-  boolean isOutdated(long pair, int shard) {
+  private boolean isOutdated(long pair, int shard) {
     return getEpoch(pair) < newestPairs[2 * shard];
+  }
+
+  /** Returns the newest pair of {@code shard} if that is {@code pair}, or else {@code previous}. */
+  long codeAdoption(long pair, long previous, int shard) {
+    long newest = loadPair(newestPairs, shard);
+    return isOutdated(previous, shard) && selectField(Field.IS_ADOPTED, 0).codeFlag(pair == newest)
+        ? newest
+        : previous;
   }
 
   /** {@code context} is the class of a new track's id, or negative for a change. */

@@ -39,7 +39,7 @@ final class StateCoder {
     attributeCoder = new AttributeCoder(stream, accuracyCoder);
     ownershipCoder = new OwnershipCoder(stream);
     idCoder = new TextCoder(stream, true);
-    exceptionCoder = new ExceptionCoder(stream, accuracyCoder, ownershipCoder);
+    exceptionCoder = new ExceptionCoder(stream, accuracyCoder);
     model = stream.createModel();
     firstVersionCoder = new FirstVersionCoder(stream);
   }
@@ -72,6 +72,7 @@ final class StateCoder {
    * state and the track's later ones in the frame.
    */
   TrackState codeUpdate(int slot, TrackState state, int remainingCount) {
+    codeNewEpoch(slot, state);
     Observation previous = dictionary.getObservation(slot);
     RoundingSteps steps = dictionary.getRoundingSteps(slot, stream.precision);
     int fieldMask = ObservationFields.getFieldMask(previous);
@@ -91,15 +92,23 @@ final class StateCoder {
     return stream.coder.isEncoding() ? state : dictionary.createState(slot, version, observation);
   }
 
+  /** After a takeover, the next update of nearly every track follows its shard's epoch. */
+  private void codeNewEpoch(int slot, TrackState state) {
+    long pair = dictionary.getOwnership(slot);
+    long newPair =
+        ownershipCoder.codeAdoption(OwnershipCoder.getPair(state), pair, dictionary.getShard(slot));
+    if (newPair != pair) {
+      dictionary.setOwnership(slot, newPair);
+    }
+  }
+
   private TrackState codeExceptionalUpdate(
       int slot, TrackState state, int exceptions, int remainingCount) {
     TrackState previous = dictionary.getState(slot);
     long pair = OwnershipCoder.getPair(previous);
     int fieldMask = ObservationFields.getFieldMask(previous.observation());
     if ((exceptions & ExceptionCoder.OWNERSHIP_CHANGED) != 0) {
-      int shard = dictionary.getShard(slot);
-      int context = ownershipCoder.isOutdated(pair, shard) ? -1 : -2;
-      pair = ownershipCoder.codePair(OwnershipCoder.getPair(state), shard, context);
+      pair = ownershipCoder.codePair(OwnershipCoder.getPair(state), dictionary.getShard(slot), -1);
     }
     long version = previous.version();
     if ((exceptions & ExceptionCoder.GENERATION_CHANGED) != 0) {

@@ -44,6 +44,9 @@ final class StreamState {
   /** The frame has a track only if its oldest unsent change is at least this old. */
   int holdMillis;
 
+  /** If positive, the frame has a track only if that has changed within this time. */
+  int maxAgeMillis;
+
   /** All value models share it, because most have only a few contexts. */
   private final ContextTable valueTable = createTable();
 

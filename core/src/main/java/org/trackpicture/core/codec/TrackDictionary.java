@@ -297,6 +297,12 @@ final class TrackDictionary {
     records[record + CLASSES_ALTITUDE] = packInts(getClasses(slot), observation.altitude());
   }
 
+  void setOwnership(int slot, long pair) {
+    records[slot * RECORD_SIZE + OWNERSHIP] = pair;
+    // The lag class can depend on the owner.
+    setState(slot, getState(slot));
+  }
+
   void setState(int slot, TrackState coded) {
     TrackState state = deduplicator.apply(coded);
     int shard = isOccupied(slot) ? getShard(slot) : computeShard(state.id());

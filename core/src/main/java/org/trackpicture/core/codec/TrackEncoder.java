@@ -88,7 +88,8 @@ public final class TrackEncoder {
    * It saves bits if a frame holds the changes of its slots up to that time, as in a sweep.
    *
    * @param holdMillis the age that the oldest unsent change of a track must have for the frame to
-   *     hold its newest state. It is only a hint.
+   *     hold its newest state. If negative, the track must instead have changed within that time.
+   *     It is only a hint.
    */
   public byte[] encodeFrame(List<TrackState> states, long clockMillis, long holdMillis) {
     FramePlan plan = new FramePlan(states, stream.dictionary);

@@ -62,11 +62,16 @@ public final class ForwardReceiver {
     if (timeoutMillis > 0) {
       Batch.Terms terms =
           new Batch.Terms(
-              "post " + senderId, timeoutMillis, false, requests.tag(), requests.mayBeSequenced());
+              "post " + senderId, timeoutMillis, isFromRadio(senderId), requests.tag(), requests.mayBeSequenced());
       ingress.submitRequests(requests.requests(), terms, onResults);
     } else {
       submitToOwner(requests, onResults);
     }
+  }
+
+  /** Only the first fast post on the way may pass requests to the relay of their owner. */
+  private boolean isFromRadio(int senderId) {
+    return membership.isRadio(senderId) && !membership.isRadio(membership.getLocalPostId());
   }
 
   private void submitToOwner(ShardRequests requests, Consumer<List<Result>> onResults) {

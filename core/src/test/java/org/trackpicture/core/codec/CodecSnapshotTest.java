@@ -47,7 +47,7 @@ class CodecSnapshotTest {
           List<TrackState> states = history.createFrame();
 
           long clockMillis = 1_000L * round + 70L * group;
-          long holdMillis = 500L * (round % 3);
+          long holdMillis = 500L * (round % 4 - 1);
           assertThat(successor.encodeFrame(states, clockMillis, holdMillis))
               .as("seed %d, round %d", seed, round)
               .isEqualTo(original.encodeFrame(states, clockMillis, holdMillis));

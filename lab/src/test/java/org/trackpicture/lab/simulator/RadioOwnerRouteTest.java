@@ -65,6 +65,35 @@ class RadioOwnerRouteTest {
   }
 
   @Test
+  void reportsOfAnotherRadioPassBothRelays() {
+    ScriptedCluster pair =
+        new ScriptedCluster(
+            List.of(LINE_OF_SIGHT, LINE_OF_SIGHT, LINE_OF_SIGHT, LINE_OF_SIGHT, LINE_OF_SIGHT, RADIO, RADIO),
+            ClusterLayout.DEFAULT_EXPIRY_MILLIS,
+            1);
+    pair.runForMillis(30_000);
+    Machine owner = pair.cluster.getMachine(5);
+    Machine sender = pair.cluster.getMachine(6);
+    int senderRelayId = pair.getRelay(sender).postId;
+    assertThat(senderRelayId).isNotEqualTo(pair.getRelay(owner).postId);
+    int[] datagramCount = {0};
+    pair.addCut(
+        (senderId, receiverId) -> {
+          datagramCount[0] += senderId == senderRelayId && receiverId == owner.postId ? 1 : 0;
+          return false;
+        });
+    List<Submission> submissions = new ArrayList<>();
+    for (int index = 0; index < REPORT_COUNT; index++) {
+      submissions.add(pair.workload.submitReport(sender, owner + "/" + index));
+      pair.runForMillis(REPORT_INTERVAL_MILLIS);
+    }
+
+    assertThat(submissions).map(pair::awaitResult).hasOnlyElementsOfType(Result.Saved.class);
+    // The sender's relay can be the owner's second standby, which sends two datagrams a second.
+    assertThat(datagramCount[0]).isLessThan(REPORT_COUNT / 2);
+  }
+
+  @Test
   void reportIsSavedAlthoughTheRelayIsLostWithIt() {
     Submission submission = submitReport(0);
     script.runForMillis(100);

@@ -149,11 +149,25 @@ public final class StreamLagBenchmark {
     }
     printDelays("steady", startMillis, faultMillis);
     printDelays("fault", faultMillis, faultMillis + FAULT_WINDOW_MILLIS);
+    Delays late = new Delays();
+    delaysByStart.subMap(faultMillis - 3_000, faultMillis + FAULT_WINDOW_MILLIS).values().forEach(late::addDelays);
+    double seconds = (FAULT_WINDOW_MILLIS + 3_000) / 1000.0;
+    System.out.printf(
+        Locale.ROOT,
+        "  seconds' worth of updates that the fault delays: submit over 1.7 s %.2f, over 2.7 s %.2f; saved over 2 s %.2f, over 3.5 s %.2f%n",
+        seconds * getFractionAbove(late.fromSubmit, 1_700),
+        seconds * getFractionAbove(late.fromSubmit, 2_700),
+        seconds * getFractionAbove(late.fromSaved, 2_000),
+        seconds * getFractionAbove(late.fromSaved, 3_500));
     printDelays("both", startMillis, faultMillis + FAULT_WINDOW_MILLIS);
     System.out.println(
         delaysByStart.headMap(faultMillis + FAULT_WINDOW_MILLIS).values().stream()
             .map(delays -> "" + delays.fromSubmit.getValueAtPercentile(99) / 100)
             .collect(Collectors.joining(" ", "  p99 of each 3 s, in 0.1 s: ", "")));
+  }
+
+  private static double getFractionAbove(Histogram delays, long limitMillis) {
+    return 1 - delays.getPercentileAtOrBelowValue(limitMillis) / 100;
   }
 
   private boolean hasUpdateBefore(long endMillis) {
@@ -166,10 +180,12 @@ public final class StreamLagBenchmark {
     delaysByStart.subMap(startMillis, endMillis).values().forEach(sum::addDelays);
     System.out.printf(
         Locale.ROOT,
-        "  %-6s submit p50 %d p99 %d max %d, over 1.7 s %.2f%%; saved p99 %d max %d; watched p99 %d%n",
+        "  %-6s submit p50 %d p99 %d p99.5 %d p99.8 %d max %d, over 1.7 s %.2f%%; saved p99 %d max %d; watched p99 %d%n",
         name,
         sum.fromSubmit.getValueAtPercentile(50),
         sum.fromSubmit.getValueAtPercentile(99),
+        sum.fromSubmit.getValueAtPercentile(99.5),
+        sum.fromSubmit.getValueAtPercentile(99.8),
         sum.fromSubmit.getMaxValue(),
         100 - sum.fromSubmit.getPercentileAtOrBelowValue(1_700),
         sum.fromSaved.getValueAtPercentile(99),

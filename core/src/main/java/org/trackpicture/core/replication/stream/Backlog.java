@@ -32,7 +32,7 @@ final class Backlog {
 
   // The deadline of watched tracks grows with the square of their share, so that compaction limits
   // that share.
-  private static final long MIN_WATCHED_DEADLINE_MILLIS = 100;
+  private static final long MIN_WATCHED_DEADLINE_MILLIS = 200;
   private static final long MAX_WATCHED_DEADLINE_MILLIS = 700;
   private static final double MAX_DEADLINE_SHARE = 0.3;
 
@@ -40,6 +40,18 @@ final class Backlog {
   // or more passes would take more bits than the compaction saves.
   private static final long MIN_PASS_MILLIS = 1_400;
   private static final int MAX_PASSES_PER_AGE = 4;
+
+  // A full link drains the backlog of a fault slowly, so every later change would be late too. From
+  // the first age, routine changes beyond the second are therefore deferred: they get the capacity
+  // that the others leave at that age, unless their track's next change replaces them.
+  private static final long MAX_TIMELY_AGE_MILLIS = 1_500;
+  private static final long MIN_DEFERRED_AGE_MILLIS = 1_200;
+
+  /** A link that has not been idle for this long may be overloaded, and defers nothing. */
+  private static final long MAX_DEFERRAL_MILLIS = 10_000;
+
+  /** More waiting creations precede the sweep, whose states later changes would replace anyway. */
+  static final int MIN_LOADING_TRACK_COUNT = 1_000;
 
   /** Bulk tracks count as at most this old, so they get what the others leave at this delay. */
   private static final long MAX_BULK_AGE_MILLIS = 600;
@@ -63,14 +75,14 @@ final class Backlog {
     private final boolean isDistant;
     final SlotSweep sweep = new SlotSweep();
 
-    /** The slots of the sweep that have a saved change, and not only a preview. */
+    /** The slots with a saved change. The sweep also has previews, and lacks deferred changes. */
     private final SlotSweep savedSlots = new SlotSweep();
 
     /** Creations and drops with their times, oldest first. */
     private Map<ReplicaEntry, Long> queue = new LinkedHashMap<>();
 
-    private final SizeEstimate sweepEstimate = new SizeEstimate();
-    private final SizeEstimate queueEstimate = new SizeEstimate();
+    private final SizeEstimate sweepEstimate = new SizeEstimate(2);
+    private final SizeEstimate queueEstimate = new SizeEstimate(2);
     private long sortedMillis = Long.MIN_VALUE;
 
     private Group(int index) {
@@ -91,6 +103,15 @@ final class Backlog {
       return isDistant && ageMillis > 0
           ? ageMillis + Math.min(ageMillis, MAX_DISTANT_ADVANCE_MILLIS)
           : ageMillis;
+    }
+
+    private boolean hasDeferredSlots() {
+      return savedSlots.getOldestMillis() < sweep.getOldestMillis();
+    }
+
+    /** Deferred changes are always due, and count as {@code minAgeMillis} old. */
+    private long getSweepAgeMillis(long minAgeMillis, long nowMillis) {
+      return Math.max(hasDeferredSlots() ? minAgeMillis : -1, getAgeMillis(sweep, nowMillis));
     }
 
     /** Gives the older half of a long queue the time of its oldest entry, and sorts it by id. */
@@ -125,7 +146,7 @@ final class Backlog {
 
   /**
    * The entries of one frame: a range of slots if {@code isSweep}, or else creations and drops. It
-   * leaves out the changes of the last {@code holdMillis}.
+   * leaves out the changes of the last {@code holdMillis}, or all earlier ones if that is negative.
    */
   record Selection(Group group, boolean isSweep, List<ReplicaEntry> entries, long holdMillis) {}
 
@@ -136,6 +157,7 @@ final class Backlog {
   /** The part of the narrow share that creations take, which no longer deadline would reduce. */
   private double narrowQueueShare;
 
+  private long idleMillis = Long.MIN_VALUE;
   private BitSet distantShards = new BitSet();
   private @Nullable ReplicaEntry[] entriesBySlot = {};
 
@@ -149,7 +171,7 @@ final class Backlog {
    */
   boolean isOverloaded;
 
-  /** Sets the shards whose reports are forwarded to their owner over a link with a long delay. */
+  /** Sets the shards whose reports take an extra hop over a link with a long delay. */
   void setDistantShards(BitSet shards) {
     distantShards = shards;
   }
@@ -200,7 +222,7 @@ final class Backlog {
     return Arrays.stream(groups)
         .anyMatch(
             group ->
-                (slot >= 0 && group.sweep.containsSlot(slot)) || group.queue.containsKey(entry));
+                (slot >= 0 && (group.sweep.containsSlot(slot) || group.savedSlots.containsSlot(slot))) || group.queue.containsKey(entry));
   }
 
   /** Returns the number of waiting creations and drops that are in no burst. */
@@ -275,9 +297,10 @@ final class Backlog {
       int budgetBytes, TextBudget textBudget, long minAgeMillis, long nowMillis) {
     Group group = selectGroup(minAgeMillis, nowMillis);
     if (group == null) {
+      idleMillis = nowMillis;
       return null;
     }
-    if (group.getOldestQueuedMillis() < group.sweep.getOldestMillis()) {
+    if (group.getOldestQueuedMillis() < group.sweep.getOldestMillis() || (group.queue.size() > MIN_LOADING_TRACK_COUNT && group.priority != Priority.NARROW)) {
       group.sortQueueIfDue(nowMillis);
       List<ReplicaEntry> entries =
           group.queue.keySet().stream()
@@ -287,9 +310,13 @@ final class Backlog {
       entries.forEach(this::removeQueuedEntry);
       return new Selection(group, false, entries, 0);
     }
-    long holdMillis = getHoldMillis(group, nowMillis);
+    long holdMillis =
+        omitsDeferredSlots(group, nowMillis)
+            ? group.sweep.getOldestMillis() - nowMillis
+            : getHoldMillis(group, nowMillis);
     IntArrayList slots =
         group.sweep.selectSlots(
+            holdMillis < 0 ? group.sweep : group.savedSlots,
             group.sweepEstimate.getStateCount(budgetBytes),
             slot -> nowMillis - group.sweep.getSinceMillis(slot) >= holdMillis,
             slot ->
@@ -303,9 +330,21 @@ final class Backlog {
     return new Selection(group, true, entries, holdMillis);
   }
 
+  /** Defers the overdue changes of {@code group}, and returns whether its next frame omits any. */
+  private boolean omitsDeferredSlots(Group group, long nowMillis) {
+    if (group.priority != Priority.ROUTINE || idleMillis < nowMillis - MAX_DEFERRAL_MILLIS) {
+      return false;
+    }
+    if (group.sweep.getOldestMillis() < nowMillis - MAX_TIMELY_AGE_MILLIS) {
+      group.sweep.removeSlotsBefore(nowMillis - MIN_DEFERRED_AGE_MILLIS);
+    }
+    return group.hasDeferredSlots()
+        && group.sweep.getOldestMillis() <= nowMillis - MIN_DEFERRED_AGE_MILLIS;
+  }
+
   /** Returns the age up to which a change can wait one more pass without becoming the oldest. */
   private long getHoldMillis(Group group, long nowMillis) {
-    long ageMillis = nowMillis - group.sweep.getOldestMillis();
+    long ageMillis = nowMillis - Math.min(nowMillis, group.sweep.getOldestMillis());
     return isOverloaded && group.priority.getAdvanceMillis() == 0
         ? Math.max(0, ageMillis - Math.max(MIN_PASS_MILLIS, ageMillis / MAX_PASSES_PER_AGE))
         : 0;
@@ -320,10 +359,10 @@ final class Backlog {
       Group near = groups[2 * ordinal];
       Group distant = groups[2 * ordinal + 1];
       Group group =
-          distant.getAgeMillis(distant.sweep, nowMillis) > near.getAgeMillis(near.sweep, nowMillis)
+          distant.getSweepAgeMillis(minAgeMillis, nowMillis) > near.getSweepAgeMillis(minAgeMillis, nowMillis)
               ? distant
               : near;
-      long ageMillis = group.getAgeMillis(group.sweep, nowMillis);
+      long ageMillis = group.getSweepAgeMillis(minAgeMillis, nowMillis);
       double share = sharesByPriority[ordinal];
       long countedAgeMillis = ageMillis + group.priority.getAdvanceMillis();
       if (group.priority.isBulk()) {

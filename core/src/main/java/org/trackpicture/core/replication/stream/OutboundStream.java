@@ -36,7 +36,7 @@ final class OutboundStream {
   /** A lost standby can have saved updates for this long after its last as-of time. */
   private static final long UNSENT_TAIL_MILLIS = 500;
 
-  /** A report that is forwarded over a link with this delay loses at least twice as much. */
+  /** A report that takes an extra hop over a link with this delay loses at least twice as much. */
   private static final int MIN_LONG_DELAY_MILLIS = 100;
 
   final ReleaseSender releases;
@@ -287,8 +287,8 @@ final class OutboundStream {
               || (subscription.state == Subscription.State.UNSEEDED && priority != Priority.NARROW);
       if (isDeferred) {
         priority = priority.toBulk();
-      } else if (isTailOfLostStandby(entry.shard, state, nowMillis)) {
-        priority = priority.isWatched() ? Priority.NARROW : Priority.URGENT;
+      } else if (priority == Priority.WIDE && isTailOfLostStandby(entry.shard, state, nowMillis)) {
+        priority = Priority.NARROW;
       } else if (priority == Priority.ROUTINE && isCatchingUp(entry.shard, nowMillis)) {
         priority = Priority.CATCH_UP;
       }
@@ -383,10 +383,13 @@ final class OutboundStream {
     BitSet shards = new BitSet();
     for (int shard : subscriptions.keySet()) {
       Grant grant = view.getGrant(shard);
-      if (grant != null
-          && view.getLinkDelayMillis(grant.owner().postId()) >= MIN_LONG_DELAY_MILLIS) {
-        String ownerName = view.getRoster().getPost(grant.owner().postId()).name();
-        shards.set(shard, !context.settings().shardMap().isHomeShard(shard, ownerName));
+      if (grant != null) {
+        int ownerId = grant.owner().postId();
+        // A radio's entries pass through its standby.
+        int hopPostId = view.isRadio(ownerId) ? grant.standby().postId() : ownerId;
+        boolean isHome =
+            context.settings().shardMap().isHomeShard(shard, view.getRoster().getPost(hopPostId).name());
+        shards.set(shard, !isHome && view.getLinkDelayMillis(hopPostId) >= MIN_LONG_DELAY_MILLIS);
       }
     }
     return shards;

@@ -8,7 +8,7 @@ enum Priority {
   NARROW,
   /** The track matches another filter of the subscriber's consoles. */
   WIDE,
-  /** The first state in a catch-up of a hostile or airborne track, or one after a takeover. */
+  /** The first state in a catch-up of a hostile or airborne track. */
   URGENT,
   /** The first state in a catch-up of any other track. */
   CATCH_UP,

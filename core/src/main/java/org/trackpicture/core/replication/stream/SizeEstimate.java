@@ -2,8 +2,14 @@ package org.trackpicture.core.replication.stream;
 
 /** A moving average of the encoded size of the states of one kind of frame. */
 final class SizeEstimate {
+  private final double retention;
   private double byteCount = 24 * 16;
   private double stateCount = 16;
+
+  /** The average covers about {@code frameCount} frames. */
+  SizeEstimate(int frameCount) {
+    retention = 1 - 1.0 / frameCount;
+  }
 
   double getBytesPerState() {
     return byteCount / stateCount;
@@ -15,8 +21,8 @@ final class SizeEstimate {
 
   void addFrame(int frameByteCount, int frameStateCount) {
     if (frameStateCount > 0) {
-      byteCount = byteCount / 2 + frameByteCount;
-      stateCount = stateCount / 2 + frameStateCount;
+      byteCount = byteCount * retention + frameByteCount;
+      stateCount = stateCount * retention + frameStateCount;
     }
   }
 }

@@ -54,6 +54,14 @@ final class SlotSweep {
     }
   }
 
+  void removeSlotsBefore(long endMillis) {
+    for (int slot = 0; slot < slotSinceMillis.length; slot++) {
+      if (slotSinceMillis[slot] < endMillis) {
+        removeSlot(slot);
+      }
+    }
+  }
+
   /** Returns the time of the oldest change, or the maximum. */
   long getOldestMillis() {
     if (oldestMillis == UNKNOWN) {
@@ -96,17 +104,17 @@ final class SlotSweep {
   }
 
   /**
-   * Returns up to {@code maxCount} due slots from the cursor on, and moves the cursor past them. It
+   * Returns up to {@code maxCount} due slots of this sweep and of {@code others} from the cursor on, and moves the cursor past them. It
    * ends before the first one that {@code tryAdd} refuses.
    */
-  IntArrayList selectSlots(int maxCount, IntPredicate isDue, IntPredicate tryAdd) {
+  IntArrayList selectSlots(SlotSweep others, int maxCount, IntPredicate isDue, IntPredicate tryAdd) {
     IntArrayList slots = new IntArrayList();
     int firstBlock = cursorSlot / BLOCK_SLOT_COUNT;
     long firstMask = -1L << cursorSlot;
     for (int offset = 0; offset <= masks.length && slots.size() < maxCount; offset++) {
       int block = (firstBlock + offset) % masks.length;
       long mask =
-          masks[block] & (offset == 0 ? firstMask : offset == masks.length ? ~firstMask : -1L);
+          (masks[block] | (block < others.masks.length ? others.masks[block] : 0)) & (offset == 0 ? firstMask : offset == masks.length ? ~firstMask : -1L);
       for (; mask != 0 && slots.size() < maxCount; mask &= mask - 1) {
         int slot = getLowestSlot(block, mask);
         if (isDue.test(slot)) {

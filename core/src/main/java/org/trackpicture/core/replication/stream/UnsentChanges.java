@@ -54,7 +54,6 @@ final class UnsentChanges {
   private static final long FULL_LOAD_INTERVAL_MILLIS = 560;
 
   private static final int LASTING_LOAD_SAMPLE_COUNT = 8;
-  private static final int MIN_LOADING_TRACK_COUNT = 1_000;
 
   // A track's change of sweep costs bits, so an overload ends at a lower load than it starts.
   private static final double MIN_OVERLOAD = 1.5;
@@ -65,8 +64,8 @@ final class UnsentChanges {
   private final Function<ReplicaEntry, @Nullable TrackState> previewFinder;
   private final ArrayDeque<Change> queue = new ArrayDeque<>();
   private final Backlog backlog = new Backlog();
-  private final SizeEstimate queueEstimate = new SizeEstimate();
-  private final SizeEstimate sweepEstimate = new SizeEstimate();
+  private final SizeEstimate queueEstimate = new SizeEstimate(2);
+  private final SizeEstimate sweepEstimate = new SizeEstimate(25);
 
   /** By the index of an entry, its probable slot, which saves a lookup by id. */
   private int[] slotHints = {};
@@ -96,12 +95,14 @@ final class UnsentChanges {
 
   /** Compares the changes since the last call with the {@code linkByteCount} of that time. */
   void updateLoad(long linkByteCount) {
-    load = changeCount * sweepEstimate.getBytesPerState() / linkByteCount;
+    double sample = changeCount * sweepEstimate.getBytesPerState() / linkByteCount;
+    // The pause of a takeover must not end the sweeps, because its burst follows.
+    load = Math.max(sample, (3 * Math.min(FULL_LOAD, load) + sample) / 4);
     changeCount = 0;
     // New tracks raise the cost of all states until the codec has learned their periods.
-    boolean isLoading = backlog.countQueuedEntries() > MIN_LOADING_TRACK_COUNT;
+    boolean isLoading = backlog.countQueuedEntries() > Backlog.MIN_LOADING_TRACK_COUNT;
     lastingLoad +=
-        ((isLoading ? Math.min(1, load) : load) - lastingLoad) / LASTING_LOAD_SAMPLE_COUNT;
+        ((isLoading ? Math.min(1, sample) : sample) - lastingLoad) / LASTING_LOAD_SAMPLE_COUNT;
     backlog.isOverloaded =
         lastingLoad > (backlog.isOverloaded ? MIN_LASTING_OVERLOAD : MIN_OVERLOAD);
   }

@@ -72,4 +72,53 @@ class BacklogHoldTest {
 
     assertThat(takeFrame()).hasSize(2);
   }
+
+  private void recordIdleLink(long ageMillis) {
+    backlog.isOverloaded = false;
+    TextBudget textBudget = new TextBudget(new TrackEncoder(Precision.STANDARD), 1_000);
+    assertThat(backlog.takeEntries(1_000, textBudget, 0, NOW_MILLIS - ageMillis)).isNull();
+  }
+
+  @Test
+  void overdueChangeOfAFaultFollowsTheTimelyOnesAndStillCountsAsUnsent() {
+    recordIdleLink(5_000);
+    ReplicaEntry overdue = addChange(Priority.ROUTINE, 3_000);
+    ReplicaEntry timely = addChange(Priority.ROUTINE, 1_200);
+
+    assertThat(takeFrame()).containsExactly(timely);
+    assertThat(backlog.getOldestMillis(priority -> true)).isEqualTo(NOW_MILLIS - 3_000);
+    assertThat(backlog.containsEntry(overdue, 0)).isTrue();
+    assertThat(takeFrame()).containsExactly(overdue);
+  }
+
+  @Test
+  void nextChangeOfADeferredTrackIsTimely() {
+    recordIdleLink(5_000);
+    ReplicaEntry overdue = addChange(Priority.ROUTINE, 3_000);
+    addChange(Priority.ROUTINE, 3_000);
+    addChange(Priority.ROUTINE, 1_200);
+    takeFrame();
+
+    backlog.addEntry(overdue, 0, Priority.ROUTINE, NOW_MILLIS - 1_200);
+
+    assertThat(takeFrame()).containsExactly(overdue);
+  }
+
+  @Test
+  void watchedChangeIsNeverDeferred() {
+    recordIdleLink(5_000);
+    addChange(Priority.WIDE, 3_000);
+    addChange(Priority.WIDE, 1_200);
+
+    assertThat(takeFrame()).hasSize(2);
+  }
+
+  @Test
+  void linkThatStaysBusyDefersNothing() {
+    recordIdleLink(11_000);
+    addChange(Priority.ROUTINE, 3_000);
+    addChange(Priority.ROUTINE, 1_200);
+
+    assertThat(takeFrame()).hasSize(2);
+  }
 }
