@@ -110,7 +110,8 @@ final class FrameCoder {
     long result =
         lastHeader[field]
             + fullHeaderModel.selectContext(field).codeSigned(value - lastHeader[field]);
-    lastHeader[field] = Math.max(field == INTERVAL ? 0 : -1000, Quantizers.limitMagnitude(result, 1000));
+    lastHeader[field] =
+        Math.max(field == INTERVAL ? 0 : -1000, Quantizers.limitMagnitude(result, 1000));
     return result;
   }
 

@@ -151,7 +151,8 @@ final class TimingCoder {
       windowEnd = stepCount == 1 ? holdStart : windowEnd;
       reportCount = Math.max(1, stepCount - 1);
     } else if (stream.maxAgeMillis > 0 && windowStart < windowEnd - stream.maxAgeMillis) {
-      reportCount = Math.max(1, (int) (stepCount * stream.maxAgeMillis / (windowEnd - windowStart) + 0.5f));
+      reportCount =
+          Math.max(1, (int) (stepCount * stream.maxAgeMillis / (windowEnd - windowStart) + 0.5f));
       windowStart = windowEnd - stream.maxAgeMillis;
     }
     // The reports divide the window into equal parts, and the present one is between two of them.

@@ -1,8 +1,6 @@
 package org.trackpicture.core.ingress;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Membership;
@@ -17,12 +15,11 @@ import org.trackpicture.core.track.Result;
  */
 public final class ForwardReceiver {
   private final Clock clock;
-  private final Messenger messenger;
   private final Membership membership;
   private final Ownership ownership;
   private final Ingress ingress;
   private final DirectCopyReceiver directCopies;
-  private final Map<Integer, Integer> resetCountsByPeer = new HashMap<>();
+  private final ForwardSessions sessions;
 
   public ForwardReceiver(
       Clock clock,
@@ -32,37 +29,36 @@ public final class ForwardReceiver {
       Ownership ownership,
       Ingress ingress) {
     this.clock = clock;
-    this.messenger = messenger;
     this.membership = membership;
     directCopies = new DirectCopyReceiver(clock, settings, messenger, membership, ownership);
     this.ownership = ownership;
     this.ingress = ingress;
     directCopies.registerHandler();
     ingress.setLocalOwner(this::submitToOwner);
-    new ForwardSessions(clock, messenger).registerHandler(this::onForward);
-    messenger.subscribeToSessionResets(peerId -> resetCountsByPeer.merge(peerId, 1, Integer::sum));
+    sessions = new ForwardSessions(clock, messenger);
+    sessions.registerHandler(this::onForward);
   }
 
   private void onForward(int senderId, Forward forward) {
     ShardRequests requests = forward.requests();
-    int resetCount = resetCountsByPeer.getOrDefault(senderId, 0);
+    Consumer<ForwardAnswer> answerSender = sessions.createAnswerSender(senderId);
     Consumer<List<Result>> onResults =
         results -> {
           long nowMillis = clock.getMonotonicMillis();
           ingress.getTrackLimitMonitor().recordResults(requests.requests(), results, nowMillis);
-          // A restarted sender reuses batch ids, so it must not get its earlier run's answers.
-          if (resetCount == resetCountsByPeer.getOrDefault(senderId, 0)) {
-            long number = membership.getLocalIncarnation().number();
-            List<Result> shifted = ForwardAnswer.shiftTimes(results, -forward.baseMillis());
-            messenger.sendToMember(
-                senderId, ForwardAnswer.create(forward.batchId(), requests, number, shifted));
-          }
+          long number = membership.getLocalIncarnation().number();
+          List<Result> shifted = ForwardAnswer.shiftTimes(results, -forward.baseMillis());
+          answerSender.accept(ForwardAnswer.create(forward.batchId(), requests, number, shifted));
         };
     long timeoutMillis = forward.proxyTimeoutMillis();
     if (timeoutMillis > 0) {
       Batch.Terms terms =
           new Batch.Terms(
-              "post " + senderId, timeoutMillis, isFromRadio(senderId), requests.tag(), requests.mayBeSequenced());
+              "post " + senderId,
+              timeoutMillis,
+              isFromRadio(senderId),
+              requests.tag(),
+              requests.mayBeSequenced());
       ingress.submitRequests(requests.requests(), terms, onResults);
     } else {
       submitToOwner(requests, onResults);

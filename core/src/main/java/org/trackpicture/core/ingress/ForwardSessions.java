@@ -3,6 +3,7 @@ package org.trackpicture.core.ingress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.messaging.Message;
@@ -10,13 +11,13 @@ import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.wire.ByteWriter;
 
-/** Holds each session's {@link ForwardFormat}. An instance either sends or receives. */
+/** Holds each session's formats. An instance either sends requests or answers them. */
 final class ForwardSessions {
   /** At about 250 bytes each, this limits one end of a session to 4 MiB. */
   private static final int MAX_TRACKS_PER_SESSION = 16_384;
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record EncodedForward(MessageType type, byte[] bytes) implements Message {
+  private record EncodedMessage(MessageType type, byte[] bytes) implements Message {
     @Override
     public MessageType getType() {
       return type;
@@ -31,18 +32,20 @@ final class ForwardSessions {
   private final Clock clock;
   private final Messenger messenger;
   private final Map<Integer, ForwardFormat> formatsByPeer = new HashMap<>();
+  private final Map<Integer, AnswerFormat> answerFormatsByPeer = new HashMap<>();
 
   ForwardSessions(Clock clock, Messenger messenger) {
     this.clock = clock;
     this.messenger = messenger;
     messenger.subscribeToSessionResets(formatsByPeer::remove);
+    messenger.subscribeToSessionResets(answerFormatsByPeer::remove);
   }
 
   /** Queues {@code forward} for {@code targetId}, and returns its bytes. */
   int sendForward(int targetId, Forward forward, boolean isUrgent) {
     MessageType type = isUrgent ? MessageType.FORWARD_DECISIONS : MessageType.FORWARD;
     byte[] bytes = getFormat(targetId, type).encodeForward(forward, clock.getMonotonicMillis());
-    messenger.sendToMember(targetId, new EncodedForward(type, bytes));
+    messenger.sendToMember(targetId, new EncodedMessage(type, bytes));
     return 1 + bytes.length;
   }
 
@@ -54,6 +57,29 @@ final class ForwardSessions {
           (senderId, reader) ->
               handler.handleMessage(senderId, getFormat(senderId, type).readForward(reader)));
     }
+  }
+
+  /** A restarted post reuses batch ids, so the result discards answers once this session ends. */
+  Consumer<ForwardAnswer> createAnswerSender(int peerId) {
+    AnswerFormat format = getAnswerFormat(peerId);
+    return answer -> {
+      if (format.equals(answerFormatsByPeer.get(peerId))) {
+        messenger.sendMessage(
+            peerId, new EncodedMessage(MessageType.FORWARD_ANSWER, format.encodeAnswer(answer)));
+      }
+    };
+  }
+
+  void registerAnswerHandler(Messenger.Handler<ForwardAnswer> handler) {
+    messenger.registerHandler(
+        MessageType.FORWARD_ANSWER,
+        Function.identity(),
+        (senderId, reader) ->
+            handler.handleMessage(senderId, getAnswerFormat(senderId).readAnswer(reader)));
+  }
+
+  private AnswerFormat getAnswerFormat(int peerId) {
+    return answerFormatsByPeer.computeIfAbsent(peerId, unused -> new AnswerFormat());
   }
 
   /** Urgent requests overtake other requests, so they share no state. */

@@ -25,7 +25,6 @@ import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.ingress.Router.Route;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardRequests;
 import org.trackpicture.core.track.Receipt;
@@ -114,7 +113,7 @@ public final class Ingress {
     sessions = new ForwardSessions(clock, messenger);
     lastRoutableMillis = new long[settings.getShardCount()];
     Arrays.fill(lastRoutableMillis, clock.getMonotonicMillis());
-    messenger.registerHandler(MessageType.FORWARD_ANSWER, ForwardAnswer::readFrom, this::onAnswer);
+    sessions.registerAnswerHandler(this::onAnswer);
     messenger.registerHandler(DirectCopy.Refusal.class, this::onDirectRefusal);
     messenger.subscribeToSessionResets(this::onSessionReset);
   }

@@ -25,7 +25,6 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 
 class MessageFormatTest {
@@ -50,16 +49,15 @@ class MessageFormatTest {
     results.addAll(
         Collections.nCopies(
             100, RefusalDetail.Template.LINK_CAPACITY.createRefusal(RefusalReason.OVERLOADED, 3)));
-    ByteWriter writer = new ByteWriter();
-    new ForwardAnswer(1, false, 1, results).writeTo(writer);
+    byte[] bytes = new AnswerFormat().encodeAnswer(new ForwardAnswer(1, false, 1, results));
 
-    List<Result> decoded = ForwardAnswer.readFrom(new ByteReader(writer.toByteArray())).results();
+    List<Result> decoded = new AnswerFormat().readAnswer(new ByteReader(bytes)).results();
 
     assertThat(decoded).isEqualTo(results);
     assertThat(((Result.Refused) decoded.get(2)).detail())
         .isEqualTo(
             "observed_at 1700000000000 (2023-11-14T22:13:20Z) is more than 60000 ms before cluster time 1800000000000");
-    assertThat(writer.getLength()).isLessThan(4 * results.size());
+    assertThat(bytes.length).isLessThan(4 * results.size());
   }
 
   @Test
@@ -160,23 +158,39 @@ class MessageFormatTest {
                 new Result.Superseded(9, 3, 71),
                 new Result.Superseded(9, 4, 71)));
     results.addAll(Collections.nCopies(100, new Result.Saved(5_000, 4, 71, 700)));
-    ByteWriter writer = new ByteWriter();
-    new ForwardAnswer(1, false, 0, results).writeTo(writer);
+    byte[] bytes = new AnswerFormat().encodeAnswer(new ForwardAnswer(1, false, 0, results));
 
-    assertThat(ForwardAnswer.readFrom(new ByteReader(writer.toByteArray())).results())
-        .isEqualTo(results);
-    assertThat(writer.getLength()).isLessThan(3 * results.size() + 25);
+    assertThat(new AnswerFormat().readAnswer(new ByteReader(bytes)).results()).isEqualTo(results);
+    assertThat(bytes.length).isLessThan(3 * results.size() + 25);
   }
 
   @Test
-  void answerWithOneResultHasNoCountAndNoRefuser() {
-    ForwardAnswer answer =
-        new ForwardAnswer(100_000, true, 0, List.of(new Result.Saved(90, 3, 17, 700)));
-    ByteWriter writer = new ByteWriter();
-    answer.writeTo(writer);
+  void usualAnswerOfAKnownOwnerTakesFourBytes() {
+    AnswerFormat encoder = new AnswerFormat();
+    AnswerFormat decoder = new AnswerFormat();
+    for (int index = 0; index < 1_000; index++) {
+      // More owners than the format remembers, and then three that take turns.
+      int ownerId = index < 600 ? index % 300 : index % 3;
+      ForwardAnswer answer =
+          new ForwardAnswer(
+              100_000 + (index ^ 5),
+              false,
+              0,
+              List.of(new Result.Saved(90, 3, ownerId, 700 + index % 40)));
+      byte[] bytes = encoder.encodeAnswer(answer);
 
-    assertThat(ForwardAnswer.readFrom(new ByteReader(writer.toByteArray()))).isEqualTo(answer);
-    assertThat(writer.getLength()).isEqualTo(8);
+      assertThat(decoder.readAnswer(new ByteReader(bytes))).isEqualTo(answer);
+      assertThat(bytes.length).isLessThanOrEqualTo(index < 603 ? 12 : 4);
+    }
+  }
+
+  @Test
+  void answerKeepsItsRetryMarkAndRefuser() {
+    ForwardAnswer answer = new ForwardAnswer(7, true, 9, List.of(new Result.Saved(90, 3, 17, 700)));
+
+    assertThat(
+            new AnswerFormat().readAnswer(new ByteReader(new AnswerFormat().encodeAnswer(answer))))
+        .isEqualTo(answer);
   }
 
   private static Request createReport(String trackId, int offset) {

@@ -68,7 +68,14 @@ class RadioOwnerRouteTest {
   void reportsOfAnotherRadioPassBothRelays() {
     ScriptedCluster pair =
         new ScriptedCluster(
-            List.of(LINE_OF_SIGHT, LINE_OF_SIGHT, LINE_OF_SIGHT, LINE_OF_SIGHT, LINE_OF_SIGHT, RADIO, RADIO),
+            List.of(
+                LINE_OF_SIGHT,
+                LINE_OF_SIGHT,
+                LINE_OF_SIGHT,
+                LINE_OF_SIGHT,
+                LINE_OF_SIGHT,
+                RADIO,
+                RADIO),
             ClusterLayout.DEFAULT_EXPIRY_MILLIS,
             1);
     pair.runForMillis(30_000);

@@ -150,7 +150,10 @@ public final class StreamLagBenchmark {
     printDelays("steady", startMillis, faultMillis);
     printDelays("fault", faultMillis, faultMillis + FAULT_WINDOW_MILLIS);
     Delays late = new Delays();
-    delaysByStart.subMap(faultMillis - 3_000, faultMillis + FAULT_WINDOW_MILLIS).values().forEach(late::addDelays);
+    delaysByStart
+        .subMap(faultMillis - 3_000, faultMillis + FAULT_WINDOW_MILLIS)
+        .values()
+        .forEach(late::addDelays);
     double seconds = (FAULT_WINDOW_MILLIS + 3_000) / 1000.0;
     System.out.printf(
         Locale.ROOT,

@@ -222,7 +222,9 @@ final class Backlog {
     return Arrays.stream(groups)
         .anyMatch(
             group ->
-                (slot >= 0 && (group.sweep.containsSlot(slot) || group.savedSlots.containsSlot(slot))) || group.queue.containsKey(entry));
+                (slot >= 0
+                        && (group.sweep.containsSlot(slot) || group.savedSlots.containsSlot(slot)))
+                    || group.queue.containsKey(entry));
   }
 
   /** Returns the number of waiting creations and drops that are in no burst. */
@@ -300,7 +302,8 @@ final class Backlog {
       idleMillis = nowMillis;
       return null;
     }
-    if (group.getOldestQueuedMillis() < group.sweep.getOldestMillis() || (group.queue.size() > MIN_LOADING_TRACK_COUNT && group.priority != Priority.NARROW)) {
+    if (group.getOldestQueuedMillis() < group.sweep.getOldestMillis()
+        || (group.queue.size() > MIN_LOADING_TRACK_COUNT && group.priority != Priority.NARROW)) {
       group.sortQueueIfDue(nowMillis);
       List<ReplicaEntry> entries =
           group.queue.keySet().stream()
@@ -359,7 +362,8 @@ final class Backlog {
       Group near = groups[2 * ordinal];
       Group distant = groups[2 * ordinal + 1];
       Group group =
-          distant.getSweepAgeMillis(minAgeMillis, nowMillis) > near.getSweepAgeMillis(minAgeMillis, nowMillis)
+          distant.getSweepAgeMillis(minAgeMillis, nowMillis)
+                  > near.getSweepAgeMillis(minAgeMillis, nowMillis)
               ? distant
               : near;
       long ageMillis = group.getSweepAgeMillis(minAgeMillis, nowMillis);

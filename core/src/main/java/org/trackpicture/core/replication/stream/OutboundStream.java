@@ -388,7 +388,10 @@ final class OutboundStream {
         // A radio's entries pass through its standby.
         int hopPostId = view.isRadio(ownerId) ? grant.standby().postId() : ownerId;
         boolean isHome =
-            context.settings().shardMap().isHomeShard(shard, view.getRoster().getPost(hopPostId).name());
+            context
+                .settings()
+                .shardMap()
+                .isHomeShard(shard, view.getRoster().getPost(hopPostId).name());
         shards.set(shard, !isHome && view.getLinkDelayMillis(hopPostId) >= MIN_LONG_DELAY_MILLIS);
       }
     }

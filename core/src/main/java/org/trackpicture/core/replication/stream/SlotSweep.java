@@ -104,17 +104,19 @@ final class SlotSweep {
   }
 
   /**
-   * Returns up to {@code maxCount} due slots of this sweep and of {@code others} from the cursor on, and moves the cursor past them. It
-   * ends before the first one that {@code tryAdd} refuses.
+   * Returns up to {@code maxCount} due slots of this sweep and of {@code others} from the cursor
+   * on, and moves the cursor past them. It ends before the first one that {@code tryAdd} refuses.
    */
-  IntArrayList selectSlots(SlotSweep others, int maxCount, IntPredicate isDue, IntPredicate tryAdd) {
+  IntArrayList selectSlots(
+      SlotSweep others, int maxCount, IntPredicate isDue, IntPredicate tryAdd) {
     IntArrayList slots = new IntArrayList();
     int firstBlock = cursorSlot / BLOCK_SLOT_COUNT;
     long firstMask = -1L << cursorSlot;
     for (int offset = 0; offset <= masks.length && slots.size() < maxCount; offset++) {
       int block = (firstBlock + offset) % masks.length;
       long mask =
-          (masks[block] | (block < others.masks.length ? others.masks[block] : 0)) & (offset == 0 ? firstMask : offset == masks.length ? ~firstMask : -1L);
+          (masks[block] | (block < others.masks.length ? others.masks[block] : 0))
+              & (offset == 0 ? firstMask : offset == masks.length ? ~firstMask : -1L);
       for (; mask != 0 && slots.size() < maxCount; mask &= mask - 1) {
         int slot = getLowestSlot(block, mask);
         if (isDue.test(slot)) {
