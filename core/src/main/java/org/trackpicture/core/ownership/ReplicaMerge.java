@@ -117,7 +117,7 @@ final class ReplicaMerge {
     LogBatch replica =
         new LogBatch(
             watermark,
-            dissemination.getVersionFloor(shard),
+            dissemination.getShardReplica(shard).getVersionFloor(),
             dissemination.getTracks(shard),
             List.of(),
             List.of());

@@ -20,9 +20,7 @@ final class Confirmer {
   /** A request or its answer. */
   interface Message extends PictureMessage.OfShard {
     MessageTable<Message> TABLE =
-        new MessageTable<Message>()
-            .add(Type.CONFIRMATION_REQUEST, Request.class)
-            .add(Type.CONFIRMATION, Confirmation.class);
+        new MessageTable<Message>().add(0, Request.class).add(1, Confirmation.class);
 
     @Override
     default byte[] toByteArray() {

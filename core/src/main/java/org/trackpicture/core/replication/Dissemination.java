@@ -13,9 +13,9 @@ import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.TaskQueue;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.AsOfTimes;
-import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.replication.channel.Previews;
 import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.log.LogPosition;
@@ -39,10 +39,9 @@ import org.trackpicture.core.wire.MalformedDataException;
  * replica to the {@link PictureListener}. Single-threaded.
  */
 public final class Dissemination {
-  private static final long ROLE_CHECK_INTERVAL_MILLIS = 20;
+
   private static final long SHARD_COLLECTION_INTERVAL_MILLIS = 100;
   private static final long MIN_CLOCK_STEP_MILLIS = 250;
-  private static final PictureMessage.Type[] MESSAGE_TYPES = PictureMessage.Type.values();
 
   private final Clock clock;
   private final Counters counters;
@@ -224,11 +223,7 @@ public final class Dissemination {
     }
     inputMillis = clock.getMonotonicMillis();
     try {
-      if (CompactedStreams.isFrame(message)) {
-        streams.onMessage(peerId, message);
-      } else {
-        dispatchMessage(peerId, message);
-      }
+      dispatchMessage(peerId, message);
     } catch (MalformedDataException exception) {
       counters.incrementCounter("picture_malformed_messages");
       failedSessionPeerIds.set(peerId);
@@ -238,20 +233,14 @@ public final class Dissemination {
 
   private void dispatchMessage(int peerId, byte[] message) {
     ByteReader reader = new ByteReader(message);
-    PictureMessage.Type type = reader.readEnum(MESSAGE_TYPES);
-    switch (type) {
-      case CONFIRMATION_REQUEST, CONFIRMATION ->
-          confirmer.onMessage(
-              peerId, Confirmer.Message.TABLE.readMessage(type, reader, settings.getShardCount()));
-      case LOG_RECORDS,
-          LOG_SUBSCRIBE,
-          LOG_UNSUBSCRIBE,
-          LOG_FETCH,
-          LOG_FORWARD,
-          SNAPSHOT_HEADER,
-          SNAPSHOT_STATES ->
-          logs.onMessage(peerId, type, reader);
-      default -> streams.onMessage(peerId, message);
+    int type = reader.readByte();
+    if (LogReplication.isLogMessage(type)) {
+      logs.onMessage(peerId, type, reader);
+    } else if (Confirmer.Message.TABLE.containsType(type)) {
+      confirmer.onMessage(
+          peerId, Confirmer.Message.TABLE.readMessage(type, reader, settings.getShardCount()));
+    } else {
+      streams.onMessage(peerId, message);
     }
   }
 
@@ -272,7 +261,7 @@ public final class Dissemination {
     followClusterTime();
     logs.applyReceivedEntries();
     if (nowMillis >= nextRoleCheckMillis) {
-      nextRoleCheckMillis = nowMillis + ROLE_CHECK_INTERVAL_MILLIS;
+      nextRoleCheckMillis = nowMillis + TimeBase.CHECK_INTERVAL_MILLIS;
 
       standbyLagTracker.runDueTasks(clock.getMonotonicMillis());
 
@@ -411,15 +400,9 @@ public final class Dissemination {
     return replica.getShard(shard);
   }
 
-  /** Returns the version floor of {@code shard} at its watermark. */
-  public long getVersionFloor(int shard) {
-    return replica.getShard(shard).getVersionFloor();
-  }
-
   /** Returns the replica's state of {@code trackId}, which can be a tombstone. */
   public @Nullable TrackState findTrack(String trackId) {
-    ReplicaEntry entry = replica.findEntry(trackId);
-    return entry == null ? null : entry.getState();
+    return replica.findState(trackId);
   }
 
   /** Returns the replica of {@code shard} with its tombstones, even if the shard is withheld. */

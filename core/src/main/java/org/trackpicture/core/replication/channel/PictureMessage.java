@@ -6,57 +6,12 @@ import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.ChannelMessage;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
-/** A message of {@link Channel#PICTURE}. */
+/**
+ * A message of {@link Channel#PICTURE}. Its first byte is its type, which is unique among all
+ * {@link MessageTable}s. A frame of a compacted stream has the high bit set instead.
+ */
 public interface PictureMessage extends ChannelMessage {
-  /** The first byte of a message. A frame of a compacted stream has the high bit set instead. */
-  enum Type {
-    CONFIRMATION_REQUEST,
-    CONFIRMATION,
-    SUBSCRIBE,
-    UNSUBSCRIBE,
-    BEGIN,
-    FREE_SLOTS,
-    WATCH,
-    WATCH_APPLIED,
-    DIGEST,
-    RELEASE,
-    RESUBSCRIBE,
-    HELD_SHARDS,
-    OPEN,
-    STARTED,
-    CLOSE,
-    CLOSED,
-    SET_BACKUPS,
-    MIRROR_STATUS,
-    RESUME,
-    SUMMARY,
-    MISMATCH,
-    OFFER,
-    FULL_MATCH,
-    MATCH,
-    ACCEPT,
-    SEED,
-    WATCHED_TRACKS,
-    MIRROR_START,
-    MIRROR_PART,
-    MIRROR_COPY,
-    MIRROR_INVITE,
-    MIRROR_FETCH,
-    MIRROR_ATTACH,
-    MIRROR_REFUSAL,
-    MIRROR_FILTERS,
-    MIRROR_CURRENT,
-    LOG_RECORDS,
-    LOG_SUBSCRIBE,
-    LOG_UNSUBSCRIBE,
-    LOG_FETCH,
-    LOG_FORWARD,
-    SNAPSHOT_HEADER,
-    SNAPSHOT_STATES
-  }
-
   /** A message about one shard. */
   interface OfShard extends PictureMessage {
     int shard();
@@ -75,10 +30,6 @@ public interface PictureMessage extends ChannelMessage {
   @Override
   default Channel getChannel() {
     return Channel.PICTURE;
-  }
-
-  static ByteWriter startMessage(Type type) {
-    return new ByteWriter().writeEnum(type);
   }
 
   static int readShard(ByteReader reader, int shardCount) {

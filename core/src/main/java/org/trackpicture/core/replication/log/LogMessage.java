@@ -11,14 +11,17 @@ sealed interface LogMessage extends PictureMessage.OfShard {
   /** The base index of a snapshot that holds every track. */
   long NO_BASE = -1;
 
+  /** The type of a message of {@link RecordFormat}. */
+  int RECORDS_TYPE = 36;
+
   MessageTable<LogMessage> TABLE =
       new MessageTable<LogMessage>()
-          .add(Type.LOG_SUBSCRIBE, Subscribe.class)
-          .add(Type.LOG_UNSUBSCRIBE, Unsubscribe.class)
-          .add(Type.LOG_FETCH, Fetch.class)
-          .add(Type.LOG_FORWARD, Forward.class)
-          .add(Type.SNAPSHOT_STATES, SnapshotStates.class)
-          .add(Type.SNAPSHOT_HEADER, SnapshotHeader.class);
+          .add(37, Subscribe.class)
+          .add(38, Unsubscribe.class)
+          .add(39, Fetch.class)
+          .add(40, Forward.class)
+          .add(42, SnapshotStates.class)
+          .add(41, SnapshotHeader.class);
 
   @Override
   default byte[] toByteArray() {

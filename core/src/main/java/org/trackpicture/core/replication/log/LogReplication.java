@@ -12,7 +12,6 @@ import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.replication.channel.Previews;
 import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
@@ -215,9 +214,13 @@ public final class LogReplication {
     return rates.followsLogs(view.getLocalPostId());
   }
 
+  public static boolean isLogMessage(int type) {
+    return type == LogMessage.RECORDS_TYPE || LogMessage.TABLE.containsType(type);
+  }
+
   /** Processes a message whose {@code type} has been read from {@code reader}. */
-  public void onMessage(int peerId, PictureMessage.Type type, ByteReader reader) {
-    if (type == PictureMessage.Type.LOG_RECORDS) {
+  public void onMessage(int peerId, int type, ByteReader reader) {
+    if (type == LogMessage.RECORDS_TYPE) {
       follower.onRecords(peerId, reader);
       return;
     }

@@ -7,7 +7,6 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.AsOfTimes;
-import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.wire.ByteWriter;
 
 /** The records that wait for the next message to one peer. */
@@ -19,7 +18,7 @@ final class RecordOutput {
   private final RecordFormat format;
   private final Counters.Counter sentStateCounter;
   private final Counters.Counter sentByteCounter;
-  private ByteWriter writer = PictureMessage.startMessage(PictureMessage.Type.LOG_RECORDS);
+  private ByteWriter writer = new ByteWriter().writeByte(LogMessage.RECORDS_TYPE);
 
   RecordOutput(
       Clock clock,
@@ -74,7 +73,7 @@ final class RecordOutput {
     if (getByteCount() > 0) {
       sentByteCounter.add(writer.getLength());
       links.sendMessage(peerId, Channel.PICTURE, writer.toByteArray());
-      writer = PictureMessage.startMessage(PictureMessage.Type.LOG_RECORDS);
+      writer = new ByteWriter().writeByte(LogMessage.RECORDS_TYPE);
     }
   }
 }

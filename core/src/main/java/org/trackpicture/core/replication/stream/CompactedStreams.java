@@ -29,14 +29,10 @@ public final class CompactedStreams implements Previews.Listener {
     bursts = new BurstDetector(context.settings().precision());
   }
 
-  public static boolean isFrame(byte[] message) {
-    return FrameFormat.isFrame(message);
-  }
-
   /** Processes a frame or a {@link StreamMessage}. */
   public void onMessage(int peerId, byte[] bytes) {
     StreamMessage message =
-        isFrame(bytes)
+        FrameFormat.isFrame(bytes)
             ? null
             : StreamMessage.readMessage(bytes, context.settings().getShardCount());
     if (message instanceof StreamMessage.Request request) {

@@ -1,9 +1,10 @@
 package org.trackpicture.core.replication.stream;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.List;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * Codes the frames of one stream. Numbers are differences from the stream's previous frame, so each
@@ -118,12 +119,8 @@ final class FrameFormat {
 
   private Frame.Position readPosition(ByteReader reader) {
     long header = reader.readSigned();
-    long shard = lastShard + (header >> POSITION_FLAG_BITS);
-    if (shard < 0 || shard >= lastWatermarks.length) {
-      throw new MalformedDataException(
-          "position of shard " + shard + " is outside shardCount " + lastWatermarks.length);
-    }
-    lastShard = (int) shard;
+    lastShard =
+        checkLimit("shard", lastShard + (header >> POSITION_FLAG_BITS), lastWatermarks.length - 1);
     lastWatermarks[lastShard] += reader.readSigned();
     lastFloors[lastShard] += (header & POSITION_HAS_FLOOR) != 0 ? reader.readSigned() : 0;
     boolean isCurrent = (header & POSITION_IS_CURRENT) != 0;

@@ -21,40 +21,40 @@ import org.trackpicture.core.wire.Sorted;
 interface StreamMessage extends PictureMessage {
   MessageTable<StreamMessage> TABLE =
       new MessageTable<StreamMessage>()
-          .add(Type.SUBSCRIBE, Subscribe.class)
-          .add(Type.UNSUBSCRIBE, Unsubscribe.class)
-          .add(Type.BEGIN, Begin.class)
-          .add(Type.FREE_SLOTS, FreeSlots.class)
-          .add(Type.WATCH, Watch.class)
-          .add(Type.WATCH_APPLIED, WatchApplied.class)
-          .add(Type.DIGEST, Digest.class)
-          .add(Type.RELEASE, Release.class)
-          .add(Type.RESUBSCRIBE, Resubscribe.class)
-          .add(Type.HELD_SHARDS, HeldShards.class)
-          .add(Type.OPEN, HandshakeMessage.Open.class)
-          .add(Type.STARTED, HandshakeMessage.Started.class)
-          .add(Type.CLOSE, HandshakeMessage.Close.class)
-          .add(Type.CLOSED, HandshakeMessage.Closed.class)
-          .add(Type.SET_BACKUPS, HandshakeMessage.SetBackups.class)
-          .add(Type.MIRROR_STATUS, HandshakeMessage.MirrorStatus.class)
-          .add(Type.RESUME, HandshakeMessage.Resume.class)
-          .add(Type.SUMMARY, InventoryMessage.Summary.class)
-          .add(Type.MISMATCH, InventoryMessage.Mismatch.class)
-          .add(Type.OFFER, InventoryMessage.Offer.class)
-          .add(Type.FULL_MATCH, InventoryMessage.FullMatch.class)
-          .add(Type.MATCH, InventoryMessage.Match.class)
-          .add(Type.ACCEPT, InventoryMessage.Accept.class)
-          .add(Type.SEED, InventoryMessage.Seed.class)
-          .add(Type.WATCHED_TRACKS, InventoryMessage.WatchedTracks.class)
-          .add(Type.MIRROR_START, MirrorMessage.Start.class)
-          .add(Type.MIRROR_PART, MirrorMessage.Part.class)
-          .add(Type.MIRROR_COPY, MirrorMessage.Copy.class)
-          .add(Type.MIRROR_INVITE, MirrorMessage.Invite.class)
-          .add(Type.MIRROR_FETCH, MirrorMessage.Fetch.class)
-          .add(Type.MIRROR_ATTACH, MirrorMessage.Attach.class)
-          .add(Type.MIRROR_REFUSAL, MirrorMessage.Refusal.class)
-          .add(Type.MIRROR_FILTERS, MirrorMessage.Filters.class)
-          .add(Type.MIRROR_CURRENT, MirrorMessage.Current.class);
+          .add(2, Subscribe.class)
+          .add(3, Unsubscribe.class)
+          .add(4, Begin.class)
+          .add(5, FreeSlots.class)
+          .add(6, Watch.class)
+          .add(7, WatchApplied.class)
+          .add(8, Digest.class)
+          .add(9, Release.class)
+          .add(10, Resubscribe.class)
+          .add(11, HeldShards.class)
+          .add(12, HandshakeMessage.Open.class)
+          .add(13, HandshakeMessage.Started.class)
+          .add(14, HandshakeMessage.Close.class)
+          .add(15, HandshakeMessage.Closed.class)
+          .add(16, HandshakeMessage.SetBackups.class)
+          .add(17, HandshakeMessage.MirrorStatus.class)
+          .add(18, HandshakeMessage.Resume.class)
+          .add(19, InventoryMessage.Summary.class)
+          .add(20, InventoryMessage.Mismatch.class)
+          .add(21, InventoryMessage.Offer.class)
+          .add(22, InventoryMessage.FullMatch.class)
+          .add(23, InventoryMessage.Match.class)
+          .add(24, InventoryMessage.Accept.class)
+          .add(25, InventoryMessage.Seed.class)
+          .add(26, InventoryMessage.WatchedTracks.class)
+          .add(27, MirrorMessage.Start.class)
+          .add(28, MirrorMessage.Part.class)
+          .add(29, MirrorMessage.Copy.class)
+          .add(30, MirrorMessage.Invite.class)
+          .add(31, MirrorMessage.Fetch.class)
+          .add(32, MirrorMessage.Attach.class)
+          .add(33, MirrorMessage.Refusal.class)
+          .add(34, MirrorMessage.Filters.class)
+          .add(35, MirrorMessage.Current.class);
 
   @Override
   default byte[] toByteArray() {
@@ -63,7 +63,7 @@ interface StreamMessage extends PictureMessage {
 
   static StreamMessage readMessage(byte[] bytes, int shardCount) {
     ByteReader reader = new ByteReader(bytes);
-    StreamMessage message = TABLE.readMessage(reader.readEnum(Type.values()), reader, shardCount);
+    StreamMessage message = TABLE.readMessage(reader.readByte(), reader, shardCount);
     if (message instanceof HandshakeMessage.Resume resume) {
       checkCount(resume.watermarks(), shardCount);
     }

@@ -1,7 +1,6 @@
 package org.trackpicture.core.replication.stream;
 
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.replication.channel.PictureMessage;
 
 /** A record in the {@code bytes} that the subscriber gets, and what only a mirror needs with it. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -15,7 +14,7 @@ record StreamRecord(byte[] bytes, Frame.@Nullable Cursor cursor, @Nullable Seed 
   }
 
   boolean isSeed() {
-    return bytes[0] == PictureMessage.Type.SEED.ordinal();
+    return bytes[0] == StreamMessage.TABLE.getType(InventoryMessage.Seed.class);
   }
 
   int getByteCount() {
