@@ -1,5 +1,7 @@
 package org.trackpicture.core.wire;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,12 +48,7 @@ public final class ByteReader {
   }
 
   public <T extends Enum<T>> T readEnum(T[] values) {
-    int ordinal = readByte();
-    if (ordinal >= values.length) {
-      throw new MalformedDataException(
-          "ordinal " + ordinal + " is not a " + values[0].getDeclaringClass().getSimpleName());
-    }
-    return values[ordinal];
+    return values[checkLimit("enum ordinal", readByte(), values.length - 1)];
   }
 
   public long readUnsigned() {
@@ -67,11 +64,7 @@ public final class ByteReader {
   }
 
   public int readUnsignedInt() {
-    long value = readUnsigned();
-    if (value < 0 || value > Integer.MAX_VALUE) {
-      throw new MalformedDataException("value " + value + " is outside the range of an int");
-    }
-    return (int) value;
+    return checkLimit("unsigned int", readUnsigned(), Integer.MAX_VALUE);
   }
 
   public long readSigned() {
@@ -119,11 +112,6 @@ public final class ByteReader {
   }
 
   private int readLength() {
-    int length = readUnsignedInt();
-    if (length > endOffset - offset) {
-      throw new MalformedDataException(
-          "length " + length + " exceeds the remaining " + (endOffset - offset) + " bytes");
-    }
-    return length;
+    return checkLimit("length", readUnsigned(), endOffset - offset);
   }
 }
