@@ -47,6 +47,10 @@ the primary's own position had been stored anew. That position now stays among t
   in 5 of 12 tries on real processes. A decision now goes to the owner of the id that it names, which costs an alias one more round trip.
 - A cut-off post keeps an alias's unsaved facts in its primary's contact. After a separation elsewhere, no saved version of the primary covered them, so a cancelled
   emergency stayed there. They now return to the alias's contact.
+- One of 3,600 further simulator seeds lost a saved emergency. An alias and its primary, itself an alias, were separated together. The middle track returned with its old copy of the
+  alias's merge and accepted the alert, while the alias completed its separation at the root and so never fetched it. A script then lost it in six of six timings. A track now takes no request of
+  its aliases, and no new merge, until its own separation is complete, and the root takes no step for the alias of a separated track. Fetching the facts once more before their deletion was rejected by reasoning,
+  because the root's copy of the merge deletes them too when it arrives.
 
 ## A track number that gains its address
 

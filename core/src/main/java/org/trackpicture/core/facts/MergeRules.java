@@ -34,9 +34,20 @@ final class MergeRules {
     if (primaryId != null) {
       return createRedirection(primaryId);
     }
-    return MergedFacts.isMerged(facts, Scope.getAliasId(getSource(request)))
+    String aliasId = Scope.getAliasId(getSource(request));
+    return aliasId.isEmpty() || (MergedFacts.isMerged(facts, aliasId) && !awaitsAliases(facts))
         ? null
         : createRedirection("");
+  }
+
+  /**
+   * Until its own separation is complete, a track cannot know whether its aliases have left it at
+   * its former primary. It would delete what it accepted for those.
+   */
+  private static boolean awaitsAliases(TrackFacts facts) {
+    return getOwnMerges(facts).anyMatch(merge -> merge.phase() == Phase.SEPARATING)
+        && facts.merges().stream()
+            .anyMatch(merge -> !merge.aliasId().isEmpty() && merge.isActive());
   }
 
   private static String getSource(Request request) {
@@ -66,6 +77,10 @@ final class MergeRules {
       return getOwnMerges(facts).findAny().isPresent()
           ? null
           : createRefusal("track_id " + held.id() + " is not an alias");
+    }
+    if (awaitsAliases(facts)) {
+      return new Result.Refused(
+          RefusalReason.RECOVERING, "track_id " + held.id() + " is still being separated");
     }
     MergeState active = MergedFacts.findActiveMerge(facts);
     if (active == null) {
@@ -114,7 +129,10 @@ final class MergeRules {
   /** Returns the refusal of a {@code step} that advances a merge at its primary, or null. */
   static @Nullable Result checkTransfer(
       Request.MergeStep step, TrackState held, TrackFacts facts, ClusterSettings settings) {
-    Result redirection = checkRoute(step, held);
+    // A separated track has taken its aliases' merges along.
+    String parentId = step.merge().primaryId();
+    Result redirection =
+        MergedFacts.isMerged(facts, parentId) ? checkRoute(step, held) : createRedirection(parentId);
     if (redirection != null || step.merge().phase() != Phase.MERGING) {
       return redirection;
     }

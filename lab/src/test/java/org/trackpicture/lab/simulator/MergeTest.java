@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.track.Affiliation;
@@ -321,6 +322,38 @@ class MergeTest {
     assertThat(getTrack(radio, primaryId).attributes().operatorAffiliation()).isNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "400, false", "800, false", "0, true", "400, true", "800, true"})
+  void alertOfAnAliasSurvivesItsSeparationTogetherWithItsPrimary(
+      long delayMillis, boolean isMergedAgain) {
+    String leafId = script.workload.getTrackId(0, 100);
+    cluster.history.mergeableIds.add(leafId);
+    cluster.history.addPossibleDrop(leafId, Long.MAX_VALUE);
+    reportBoth(AIRCRAFT);
+    submitRequest(createReport(leafId, AIRCRAFT, LATITUDE));
+    submitRequest(createDecision(leafId, aliasId));
+    waitForTrack(leafId, TrackState::dropped);
+    submitRequest(createDecision(aliasId, primaryId));
+    waitForTrack(primaryId, track -> track.attributes().getMergedIds().size() == 2);
+    SimulatedProcess process = cluster.getMachine(1).getProcess();
+    process.submitRequests(List.of(createDecision(leafId, "")), results -> {});
+    script.runForMillis(delayMillis);
+    assertThat(submitRequest(process, createDecision(aliasId, "")))
+        .isInstanceOf(Result.Saved.class);
+    if (isMergedAgain) {
+      process.submitRequests(List.of(createDecision(aliasId, primaryId)), results -> {});
+    }
+
+    Result result =
+        submitRequest(
+            process,
+            createReport(leafId, AIRCRAFT.withValue(Field.COT_TYPE, "b-a-o-tbl"), LATITUDE));
+
+    assertThat(result).isInstanceOf(Result.Saved.class);
+    script.runForMillis(10_000);
+    assertThat(machines).allMatch(machine -> getTrack(machine, leafId).attributes().isAlert());
+  }
+
   private void mergeTracks() {
     reportBoth(AIRCRAFT);
     assertThat(submitRequest(createDecision(aliasId, primaryId))).isInstanceOf(Result.Saved.class);
@@ -377,10 +410,12 @@ class MergeTest {
   }
 
   private Result submitRequest(Request request) {
-    Submission submission = new Submission(radio.getProcess(), request, 0);
-    radio
-        .getProcess()
-        .submitRequests(List.of(request), results -> submission.result = results.get(0));
+    return submitRequest(radio.getProcess(), request);
+  }
+
+  private Result submitRequest(SimulatedProcess process, Request request) {
+    Submission submission = new Submission(process, request, 0);
+    process.submitRequests(List.of(request), results -> submission.result = results.get(0));
     return script.awaitResult(submission);
   }
 
