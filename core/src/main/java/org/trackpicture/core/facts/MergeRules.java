@@ -132,7 +132,9 @@ final class MergeRules {
     // A separated track has taken its aliases' merges along.
     String parentId = step.merge().primaryId();
     Result redirection =
-        MergedFacts.isMerged(facts, parentId) ? checkRoute(step, held) : createRedirection(parentId);
+        MergedFacts.isMerged(facts, parentId)
+            ? checkRoute(step, held)
+            : createRedirection(parentId);
     if (redirection != null || step.merge().phase() != Phase.MERGING) {
       return redirection;
     }
