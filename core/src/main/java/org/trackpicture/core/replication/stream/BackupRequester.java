@@ -83,13 +83,13 @@ final class BackupRequester {
   }
 
   /**
-   * A relay often fails between sending its last records and their copies, which would cost a round
-   * trip.
+   * A relay often fails between its last records and their copies, which would cost a round trip.
    */
   private void askOnce(int backupId) {
     if (askedIds.add(backupId)) {
-      List<byte[]> last = stream.history.findBytesAfter(stream.history.getEnd().recordCount() - 2);
-      requestResumption(backupId, Objects.requireNonNullElse(last, List.of()));
+      long count = stream.history.getEnd().recordCount() - (isClosing ? 0 : 2);
+      requestResumption(
+          backupId, Objects.requireNonNullElse(stream.history.findBytesAfter(count), List.of()));
     }
   }
 

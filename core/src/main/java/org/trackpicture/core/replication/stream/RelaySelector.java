@@ -34,6 +34,9 @@ public final class RelaySelector {
   /** In a cold start, a radio can catch up this long before most fast posts have. */
   private static final long COLD_START_MILLIS = 20_000;
 
+  /** A second mirror would take over a tenth of a slower relay's uplink. */
+  private static final int MIN_TWO_MIRRORS_KBPS = 2_500;
+
   /** The ranking follows the announcements within this time. */
   private static final long RANKING_SETTLING_MILLIS = 750;
 
@@ -239,16 +242,16 @@ public final class RelaySelector {
     }
   }
 
-  /** The second backup comes from the ranking's end. Few fast posts could not carry them all. */
+  /** The second backup comes from the ranking's end, if the fast posts can carry its mirror. */
   private int selectBackup(int index) {
     List<Integer> ranking = view.getRelayRanking();
     boolean isFirst = index == 0;
+    boolean hasRoom =
+        ranking.size() > 1 + getPeerIds().filter(view::isRadio).count()
+            && view.getLinkKbps(relayId) >= MIN_TWO_MIRRORS_KBPS;
     return ranking.stream()
-        .filter(
-            postId ->
-                postId != relayId && (isFirst || postId != backupIds[0]) && isAvailable(postId))
-        .filter(
-            postId -> isFirst || ranking.size() > 1 + getPeerIds().filter(view::isRadio).count())
+        .filter(postId -> postId != relayId && isAvailable(postId))
+        .filter(postId -> isFirst || (hasRoom && postId != backupIds[0]))
         .reduce((earlierId, laterId) -> isFirst ? earlierId : laterId)
         .orElse(NONE);
   }
