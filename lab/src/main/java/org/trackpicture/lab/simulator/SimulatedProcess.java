@@ -140,9 +140,11 @@ final class SimulatedProcess {
     this.isPaused = isPaused;
     if (!isPaused) {
       resumedAtMillis = scheduler.getMillis();
-      // A resumed thread can run its timers before or after it reads the socket.
-      if (resumedAtMillis % 2 == 0) runDueTasks();
-      runQueuedInputs();
+      if (machine.processor.getIdleAtMicros() <= scheduler.getMicros()) {
+        // A resumed thread can run its timers before or after it reads the socket.
+        if (resumedAtMillis % 2 == 0) runDueTasks();
+        runQueuedInputs();
+      }
       schedulePoll(0);
     }
   }
