@@ -70,7 +70,7 @@ Question for a machine with 32 cores: does `cold-start` meet its targets once th
 
 Problem: `cold-start` still failed 22% of its reports. In that run's first 15 s of load, a fast post's half core went to the protocol (0.14), HTTP (0.085), the
 collector (0.10), C1 (0.05), C2 (0.03), the fan-out (0.03) and the history (0.02). Single iterations took 300 to 730 ms, datagrams waited 1.3 s, and the posts
-therefore counted as impaired. The takeovers and their copies followed from that, after 8 s; no move came before them.
+therefore counted as impaired. The takeovers and their copies followed from that, after 7 s.
 
 The cause was earlier. The warm-up had spent 20 of its 50 s on its setup, and had then run 160 rounds, so code that runs once per request or batch never reached C2.
 On five free cores it ends by itself after 26 s, with 4,200 C2 compilations that take 25 s. C2's log has no dominant method: the ten largest take 8%, and
@@ -97,7 +97,7 @@ One run with seed 5 for 60 s, on 32 cores of which the host withheld 9%. Four po
 | False takeovers during the load | 31 | 0 | 0 |
 | Fast p99 | 21 s | 4.1 s | |
 
-The lab counted 51 false takeovers in that run. All came after the load, and the first one 0.9 s into the full collections of a heap dump of four posts.
+The lab counted 51 false takeovers in that run. All came after the load, and the first one within 2 s of the full collections of a heap dump of four posts.
 
 **The cost** is that a new cluster whose posts share processors is ready 20 s later. **What remains:** the warm-up is what meets the target. A post without one, in a
 roster of under 12 posts or after a restart, still stalls shards for 7 to 10 s when a full load meets it on less than a core. Radios need most of a minute for the first picture.
