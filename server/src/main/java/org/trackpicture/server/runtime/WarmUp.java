@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
 import javax.management.JMException;
 import org.agrona.IoUtil;
@@ -31,6 +32,8 @@ final class WarmUp implements AutoCloseable {
   private static final long MAX_DURATION_MILLIS = 85_000;
 
   private static final long IDLE_MILLIS = 1_500;
+  private static final long THREAD_EXIT_TIMEOUT_MILLIS = 2_000;
+  private static final long THREAD_POLL_NANOS = 50_000_000;
 
   /** A post that shows more updates a second is warmed by its real load. */
   private static final long MAX_IDLE_STEP_COUNT = 500;
@@ -159,7 +162,13 @@ final class WarmUp implements AutoCloseable {
           }
         };
     new Thread(threads, task, "warm-up-cluster").start();
-    return stepCount.join();
+    long finalStepCount = stepCount.join();
+    // A thread that has yet to end would keep all posts' memory beyond the full collection.
+    long endNanos = System.nanoTime();
+    while (threads.activeCount() > 0 && getElapsedMillis(endNanos) < THREAD_EXIT_TIMEOUT_MILLIS) {
+      LockSupport.parkNanos(THREAD_POLL_NANOS);
+    }
+    return finalStepCount;
   }
 
   @Override
