@@ -85,7 +85,8 @@ final class ChangeSetCoder {
           Math.floorMod(slots[(index + slots.length - 1) % slots.length] - start, slotCount) + 1;
     }
     length =
-        selectField(Field.RANGE_LENGTH, stream.group)
+        model
+                .selectField(Field.RANGE_LENGTH, stream.group)
                 .codeCount(length == slotCount ? 0 : length + 1)
             - 1;
     if (length < 0) {
@@ -94,7 +95,8 @@ final class ChangeSetCoder {
     } else if (length > 0) {
       int cursor = cursors[stream.group];
       start =
-          cursor + (int) selectField(Field.RANGE_START, stream.group).codeSigned(start - cursor);
+          cursor
+              + (int) model.selectField(Field.RANGE_START, stream.group).codeSigned(start - cursor);
       dictionary.requireSlot(length);
       cursors[stream.group] = (dictionary.requireSlot(start) + length) % slotCount;
     }
@@ -225,7 +227,8 @@ final class ChangeSetCoder {
       IntArrayList others, int start, int length, IntArrayList flagged) {
     int slotCount = dictionary.getSlotCount();
     int count =
-        selectField(Field.OTHER_COUNT, 2 * stream.group + toBit(stream.dense))
+        model
+            .selectField(Field.OTHER_COUNT, 2 * stream.group + toBit(stream.dense))
             .codeCount(others.size());
     if (count == 0) {
       return flagged;
@@ -238,16 +241,12 @@ final class ChangeSetCoder {
     int gapClass = Quantizers.toOctave(length / count);
     int nextOffset = 0;
     for (int offset : offsets) {
-      nextOffset += selectField(Field.OTHER_GAP, gapClass).codeCount(offset - nextOffset);
+      nextOffset += model.selectField(Field.OTHER_GAP, gapClass).codeCount(offset - nextOffset);
       flagged.addInt(
           dictionary.requireOccupied((start + dictionary.requireSlot(nextOffset++)) % slotCount));
     }
     int[] slots = flagged.toIntArray();
     Arrays.sort(slots);
     return new IntArrayList(slots, slots.length, -1);
-  }
-
-  private ValueModel selectField(Field field, int context) {
-    return model.selectContext(Quantizers.combineContexts(context, field.ordinal()));
   }
 }

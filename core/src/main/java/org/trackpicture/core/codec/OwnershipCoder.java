@@ -1,8 +1,9 @@
 package org.trackpicture.core.codec;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkRange;
+
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * Codes a pair of epoch and owner. It is usually the newest of the track's shard. Any other is
@@ -52,7 +53,8 @@ final class OwnershipCoder {
   /** Returns the newest pair of {@code shard} if that is {@code pair}, or else {@code previous}. */
   long codeAdoption(long pair, long previous, int shard) {
     long newest = loadPair(newestPairs, shard);
-    return isOutdated(previous, shard) && selectField(Field.IS_ADOPTED, 0).codeFlag(pair == newest)
+    return isOutdated(previous, shard)
+            && model.selectField(Field.IS_ADOPTED, 0).codeFlag(pair == newest)
         ? newest
         : previous;
   }
@@ -60,25 +62,26 @@ final class OwnershipCoder {
   /** {@code context} is the class of a new track's id, or negative for a change. */
   long codePair(long pair, int shard, int context) {
     long newest = loadPair(newestPairs, shard);
-    if (selectField(Field.IS_NEWEST, Math.min(0, context)).codeFlag(pair == newest)) {
+    if (model.selectField(Field.IS_NEWEST, Math.min(0, context)).codeFlag(pair == newest)) {
       return newest;
     }
     int rank = 0;
     while (rank < RECENT_COUNT && loadPair(recentPairs, rank) != pair) {
       rank++;
     }
-    rank = selectField(Field.RANK, context).codeCount(rank == RECENT_COUNT ? 0 : rank + 1) - 1;
-    if (rank >= RECENT_COUNT) {
-      throw new MalformedDataException("ownership rank " + rank + " exceeds " + RECENT_COUNT);
-    }
+    rank =
+        model.selectField(Field.RANK, context).codeCount(rank == RECENT_COUNT ? 0 : rank + 1) - 1;
+    checkRange("ownership rank", rank, -1, RECENT_COUNT - 1);
     long result =
         rank >= 0
             ? loadPair(recentPairs, rank)
             : toPair(
                 getEpoch(newest)
                     + (int)
-                        selectField(Field.EPOCH, 0).codeSigned(getEpoch(pair) - getEpoch(newest)),
-                (int) selectField(Field.OWNER, 0).codeSigned(getOwnerId(pair)));
+                        model
+                            .selectField(Field.EPOCH, 0)
+                            .codeSigned(getEpoch(pair) - getEpoch(newest)),
+                (int) model.selectField(Field.OWNER, 0).codeSigned(getOwnerId(pair)));
     System.arraycopy(recentPairs, 0, recentPairs, 2, 2 * (rank >= 0 ? rank : RECENT_COUNT - 1));
     storePair(recentPairs, 0, result);
     if (!isOutdated(result, shard)) {
@@ -98,9 +101,5 @@ final class OwnershipCoder {
 
   private static long toPair(int epoch, int ownerId) {
     return (long) epoch << 32 | Integer.toUnsignedLong(ownerId);
-  }
-
-  private ValueModel selectField(Field field, int context) {
-    return model.selectContext(Quantizers.combineContexts(context, field.ordinal()));
   }
 }

@@ -55,7 +55,7 @@ final class StateCoder {
         ownershipCoder.codePair(
             OwnershipCoder.getPair(state), dictionary.computeShard(id), idClass);
     long version = firstVersionCoder.codeVersion(state.version(), pair + idClass, domain);
-    boolean dropped = selectField(Field.DROPPED, 0).codeFlag(state.dropped());
+    boolean dropped = model.selectField(Field.DROPPED, 0).codeFlag(state.dropped());
     stream.attributeBits(CodeLengths.Part.NEW_ATTRIBUTES);
     // A track that has had more updates than others has a shorter period, so a younger position.
     int counterClass = firstVersionCoder.getLastCounterClass();
@@ -114,7 +114,8 @@ final class StateCoder {
     if ((exceptions & ExceptionCoder.GENERATION_CHANGED) != 0) {
       version +=
           GENERATION_SIZE
-              * selectField(Field.GENERATION, 1)
+              * model
+                  .selectField(Field.GENERATION, 1)
                   .codeSigned(
                       (long) Generations.getGeneration(state.version())
                           - Generations.getGeneration(version));
@@ -146,7 +147,7 @@ final class StateCoder {
       observation =
           updateCoder.codeObservation(slot, state.observation(), observation, fieldMask, steps);
     } else {
-      version += selectField(Field.COUNTER_STEP, 0).codeSigned(state.version() - version);
+      version += model.selectField(Field.COUNTER_STEP, 0).codeSigned(state.version() - version);
       if ((exceptions & ExceptionCoder.OBSERVATION_ABSOLUTE) != 0) {
         observation = codeAbsoluteObservation(state.observation(), domain, -1);
       }
@@ -176,7 +177,8 @@ final class StateCoder {
       Observation observation, int domain, int counterClass) {
     long time =
         stream.frameTime
-            - selectField(Field.AGE, combineContexts(domain, counterClass))
+            - model
+                .selectField(Field.AGE, combineContexts(domain, counterClass))
                 .codeSigned(stream.frameTime - observation.time());
     return absoluteCoder.codeObservation(observation, time, domain);
   }
@@ -200,9 +202,5 @@ final class StateCoder {
             observation,
             attributes,
             dropped);
-  }
-
-  private ValueModel selectField(Field field, int context) {
-    return model.selectContext(combineContexts(context, field.ordinal()));
   }
 }

@@ -1,5 +1,7 @@
 package org.trackpicture.core.codec;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -179,10 +181,7 @@ final class TrackDictionary {
   }
 
   int requireSlot(int slot) {
-    if (slot < 0 || slot >= slotCount) {
-      throw new MalformedDataException("slot " + slot + " is outside 0.." + (slotCount - 1));
-    }
-    return slot;
+    return checkLimit("slot", slot, slotCount - 1);
   }
 
   int requireOccupied(int slot) {
