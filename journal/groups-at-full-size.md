@@ -32,3 +32,6 @@ ones. Few reports failed there. Most failed later, at posts without a fault:
 **`gray-failures`.** All violations came from posts with a twentieth of a core. The missing results are those of such a post, whose protocol thread did not run for 8 s.
 One stall, of 6.5 s, probably met a planned move whose vote had been left to that post. The owner now prepares when its delegate does not answer, and then
 only removes it. In the other, of 5.1 s, a radio lost one standby by a false takeover and the other 0.7 s later.
+
+Its three `limit-cpu` faults ran again at `3a41a57c`, with seed 1, for their full 30 s and 45 s apart. There was no violation or false takeover. The slowest result took 4.5 s,
+the longest stall 2.8 s, and 0.005% of the healthy posts' reports failed. The other 15 faults were not repeated.

@@ -384,3 +384,50 @@ live data. The serial collector would save about 70 MiB, and its full collection
 The protocol thread of a plain post spent 0.05 of its 0.21 core on polls, in a dozen places of under 0.007 each. The rest is per datagram, message
 and update. A period of 8 ms would save 0.03 core and add about 16 ms to a report, by calculation; the p99 has no such room, so only a post under pressure
 lengthens it. The log's two syncs per batch are the floor of its 0.025 to 0.035 core. One HTTP loop would save 0.008.
+
+## What a brigade's worst post consists of
+
+Problem: the worst post had 0.66 core and 547 MiB at `aa692d20`, against 0.48 to 0.51 and 438 to 488 for 0.3.0, and targets of 0.25 and 320. The cores are from
+per-thread counters and profiles of two full-size runs, before and after the changes below, on different hosts.
+
+| Part | Cores before | After |
+| --- | --- | --- |
+| Protocol thread of a post without a stream or a mirror | 0.28 | 0.23, by subtracting a mirror |
+| HTTP; log; collector; compilers; fan-out; history | 0.064; 0.042; 0.03; 0.03; 0.028; 0.021 | 0.056; 0.025; 0.03; 0.03; 0.019; 0.014 |
+| Each stream with its previews; each mirror | 0.145; 0.047 | About 0.12; not profiled |
+| **The busiest relay** | **0.83**, with two streams and a mirror | **0.61**, with one of each |
+| A restarted post, in its first 48 s | 1.06, of which 0.44 is compilation | |
+
+With three peers, a post's protocol thread takes 0.16 core for the same 20,000 reports/s, although it is a member of three quarters of the shards. So the rest is per peer:
+every post gets an entry and two notices for each of about 2,000 batches a second. Fewer batches would add their wait to the main number.
+
+| Memory of a relay under the field load | MiB |
+| --- | --- |
+| Live heap: the stream 27, logs and their decoders 22, fan-out with the shared attributes 35, history 26, replica 21, own shards 8, class loaders and static data 16 | 158 |
+| Garbage until the next marking, the young generation, and room for copies | 80 to 150 |
+| Native heap 50, metaspace 41, code 37, G1's tables 22, the JVM's files 26, the rest 20 | 195 |
+
+| Change | Its own gain |
+| --- | --- |
+| [Each relay has one stream and one mirror](placement.md#the-radios-first-relays) | 0.07 core and a stream's memory at the worst post |
+| [Syncs follow the iterations](storage.md#cost-of-fsync), 10 ms apart | The log thread fell from 0.042 to 0.025 core, of which about a third is the host. |
+| Only shards with a role, and only previews with a change, are polled; no streams for a grant's ids; cheaper searches in a log | 3.5% of the protocol's time in the simulator |
+| Polled files are encoded only after a change | About 0.003 core, from the profile |
+| A young generation of 44 MiB instead of 56, with 2% of waste instead of 5% | 8 MiB, side by side |
+| A marking after a fifth of the live data instead of a quarter; the fan-out's arrays grow by an eighth | 7 and 3 MiB, by calculation |
+| Four mixed pauses of up to 8% of the heap. With two of 30%, each marking grew a relay's heap by 6 to 17 MiB for the copies. | 15 MiB and a longest pause of 34 ms instead of 55, for 0.01 core more |
+| The warm-up's collection waits for its threads. A quarter to four fifths of the posts had kept 67 MiB of garbage, and the heap for it. | 55 MiB when the load starts, in 24 of 24 posts |
+| Soft references expire after a minute | 4 MiB, mostly the manifest of a signed JAR |
+
+Rejected, each side by side in one run:
+
+| Option | Result |
+| --- | --- |
+| Default C2 thresholds; or less inlining and fewer loop passes | 0.02 and 0.03 core less in a post's first minute, and up to 0.01 more afterwards |
+| Default inlining or loop optimizations for the full codec model | At most 9% of its time, which is the noise |
+| A tenuring threshold of 12 with two collector threads | The same memory, and 44% more time in pauses |
+| A young generation of 32 MiB, Netty's unpooled allocator and an unrelocated class archive | 4 MiB together |
+
+**What stands in the way.** A relay's stream and mirror take 0.17 core, of which 0.09 is the full model's arithmetic; without both, a post is below 0.3.0. A restarted
+post compiles for 25 s or more, which alone is 0.26 core in a run of 120 s. An archive of classes might save 5 s of that, but JDK 17 accepts one only at the path where it was made.
+The memory outside the heap and the live data exceed 320 MiB before any room for the collector.
