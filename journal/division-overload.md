@@ -25,13 +25,22 @@ The 11 takeovers without a fault all removed one post, whose host withheld 63% o
 | Rates rise and fall equally fast, except in a pause | 1.5 to 1.3 s; busiest uplink 97 to 89% |
 | Snapshots and entries take turns, and a repeated fetch replaces the earlier ones | `LogReplicationTest` has the case |
 | An owner that announces a lack of processor time lets others send all of its entries | No gain in the simulator, whose pauses cost no work; its uplink falls from 60 to 32% |
-| An owner refuses reports once its entries wait 1 s, and not 2 s | See below |
+| After its first refusals, an owner refuses reports once its entries wait 0.6 s, and not 2 s | See below |
+| The second standby also sends its commit, so either standby's path suffices | Without repairs (12 posts of 1,500 kbit/s), the median post's p99 fell from 690 to 570 ms, for 1% of the link |
+| A relay skips the lookups for a track that already waits as a creation | They took 0.16 of a relay's 0.8 core at 300,000. Not measured by itself |
 
 The figures are from one simulated run each, with 16 fast posts of 2,600 kbit/s, 3 radios and 78,000 reports/s, which gives each session about the rate of `division` at 300,000.
 They count from the first post that shows an update. The budget is now 55% of an uplink in place of 60%, because the old estimate had kept that margin by its bias.
 
 **Beyond the links.** With 140,000 reports/s and refusals after 2 s, the queues reached the time at which followers fetch. Duplicates then kept the lag at 10 to 18 s, although a
-fifth of the reports was refused.
+fifth of the reports was refused. With the shorter limit, 12 posts of 1,500 kbit/s that refused a fifth stayed 3 to 4.5 s behind at the median, and 5 to 11 s at the
+post with the fullest downlink. A constant limit of 1 s also refused 2,484 reports in the first load of `narrow-links`, so a burst keeps the 2 s.
+
+**One narrow link among wide ones.** A post of 1,200 kbit/s under 60,000 reports/s changed to streams about 4 s after its link was full. Loading 120,000 new tracks then took it 21 s
+behind, and later it stayed 4 to 5 s behind. It kept its roles for 30 s, during which 3% of the reports failed. That is unchanged.
+
+**`narrow-links`.** Repairs of the logs and requests towards posts of 2,000 kbit/s lowered the simulated p99 from 1.91 to 1.84 s, and caused more refusals in the first load, so they were not adopted.
+Its near posts are also the relays. Their uplinks then have no room for their own entries, which take 560 ms longer through a geostationary forwarder.
 
 ## Not built
 

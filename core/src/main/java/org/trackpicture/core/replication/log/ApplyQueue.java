@@ -48,8 +48,9 @@ final class ApplyQueue {
     return hasBacklog;
   }
 
+  /** Adds {@code log} if it has a commit or a claim to apply. */
   void addLog(ReplicatedLog log) {
-    if (!queuedShards.get(log.getShard())) {
+    if (!queuedShards.get(log.getShard()) && (log.hasUnappliedCommit() || log.hasClaim())) {
       queuedShards.set(log.getShard());
       turns.add(new Turn(log, log.getStore().getArrivalMillisAfter(log.getPosition())));
     }

@@ -3,6 +3,7 @@ package org.trackpicture.core.replication.log;
 import java.util.ArrayDeque;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.channel.SourceMonitor;
+import org.trackpicture.core.replication.log.RecordFormat.Kind;
 
 /**
  * What a source has sent of one shard to one follower: its notices and commits, the entries that no
@@ -101,7 +102,7 @@ final class FollowerProgress {
       if (isCurrent && !log.isOwnNoticeAhead()) {
         writeClaim(output, nowMillis, 0);
       } else {
-        output.writeCommit(log.getShard(), sentPosition);
+        output.writePosition(Kind.COMMIT, log.getShard(), sentPosition);
       }
     }
     if (isCurrent
@@ -144,14 +145,12 @@ final class FollowerProgress {
     }
     if (log.isOwnNoticeAhead() && sentNotice.equals(log.getOwnNotice())) {
       lastClaimMillis = nowMillis;
-      output.writeNotice(log.getShard(), 0, sentNotice, log.getOwnNoticeAsOfMillis());
+      output.writeClaim(
+          Kind.FIRST_NOTICE, log.getShard(), sentNotice, log.getOwnNoticeAsOfMillis());
     } else if (log.getPosition().isAfter(LogPosition.NONE)) {
       lastClaimMillis = nowMillis;
-      output.writeClaim(
-          log.getShard(),
-          log.getPosition(),
-          log.getAsOfMillis(),
-          log.getPosition().isAfter(sentPosition));
+      Kind kind = log.getPosition().isAfter(sentPosition) ? Kind.EARLY_COMMIT : Kind.COMMIT;
+      output.writeClaim(kind, log.getShard(), log.getPosition(), log.getAsOfMillis());
     }
   }
 

@@ -17,15 +17,12 @@ import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.replication.channel.AsOfTimes;
+import org.trackpicture.core.replication.log.RecordFormat.Kind;
 
 /** Sends one peer the logs that it follows here, and the entries that this post forwards. */
 final class FollowerSession {
   /** A notice behind a longer queue would arrive after the first standby's commit. */
   private static final int MAX_QUEUED_BYTES = 64 << 10;
-
-  /** Followers would fetch the entries of a longer queue, which adds duplicates to an overload. */
-  private static final long MAX_QUEUE_MILLIS = TimeBase.LAG_BOUND_MILLIS / 2;
 
   /** A follower fetches the forwarded entries that have waited this long, so they are dropped. */
   private static final long MAX_FORWARD_WAIT_MILLIS = 2 * TimeBase.LAG_BOUND_MILLIS;
@@ -110,10 +107,12 @@ final class FollowerSession {
     }
   }
 
-  /** Returns whether the peer is heard, and a forwarded entry has long waited for the link. */
-  boolean hasBacklog(long nowMillis) {
+  /**
+   * Returns whether the peer is heard, and an entry from before {@code limitMillis} still waits.
+   */
+  boolean hasBacklog(long limitMillis) {
     return !forwards.isEmpty()
-        && nowMillis - forwards.getFirst().sinceMillis() > MAX_QUEUE_MILLIS
+        && forwards.getFirst().sinceMillis() < limitMillis
         && !links.isSilent(peerId);
   }
 
@@ -128,7 +127,7 @@ final class FollowerSession {
         LogMessage.Forward message = forwards.removeFirst().message();
         message.entries().forEach(entry -> output.writeEntry(message.shard(), entry));
         if (message.commit().isAfter(LogPosition.NONE)) {
-          output.writeCommit(message.shard(), message.commit());
+          output.writePosition(Kind.COMMIT, message.shard(), message.commit());
         }
       } else {
         return;
@@ -136,10 +135,16 @@ final class FollowerSession {
     }
   }
 
-  /** A follower that lacks the notice gets the first standby's commit, one hop later. */
-  void forwardNotice(int shard, LogPosition position) {
+  /**
+   * Each standby also sends its {@code commit}, so a loss on the path from the other one delays a
+   * follower by one hop between the standbys, and not until the retransmission.
+   */
+  void forwardNotice(int shard, LogPosition position, LogPosition commit) {
     if (links.getQueuedBytes(peerId, Channel.PICTURE) <= MAX_QUEUED_BYTES) {
-      output.writeNotice(shard, 1, position, AsOfTimes.NEVER_MILLIS);
+      output.writePosition(Kind.SECOND_NOTICE, shard, position);
+      if (commit.epoch() == position.epoch()) {
+        output.writePosition(Kind.EARLY_COMMIT, shard, commit);
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.SourceMonitor;
+import org.trackpicture.core.replication.log.RecordFormat.Kind;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.MalformedDataException;
@@ -80,25 +81,16 @@ final class LogFollower {
           }
 
           @Override
-          public void onCommit(int shard, LogPosition position, long asOfMillis, boolean isAhead) {
-            if (!isAhead) {
-              followers.get(shard).onEntriesSent(position);
-            }
-            logs.get(shard).getStore().markSaved(position);
-            addClaim(shard, position, asOfMillis);
-          }
-
-          @Override
-          public void onNotice(int shard, int standbyIndex, LogPosition position, long asOfMillis) {
-            if (standbyIndex == 0) {
-              followers.get(shard).onEntriesSent(position);
-            }
-            logs.get(shard).getStore().addNotice(standbyIndex, position);
-            addClaim(shard, position, asOfMillis);
-          }
-
-          private void addClaim(int shard, LogPosition position, long asOfMillis) {
+          public void onPosition(Kind kind, int shard, LogPosition position, long asOfMillis) {
             ReplicatedLog log = logs.get(shard);
+            if (kind == Kind.COMMIT || kind == Kind.FIRST_NOTICE) {
+              followers.get(shard).onEntriesSent(position);
+            }
+            if (kind == Kind.COMMIT || kind == Kind.EARLY_COMMIT) {
+              log.getStore().markSaved(position);
+            } else {
+              log.getStore().addNotice(kind == Kind.FIRST_NOTICE ? 0 : 1, position);
+            }
             if (asOfMillis != RecordFormat.NO_TIME) {
               log.addClaim(position, asOfMillis);
               followers.get(shard).getSources().onClaim(peerId, asOfMillis, nowMillis);
@@ -162,8 +154,7 @@ final class LogFollower {
     boolean areManySilent =
         areManyLate && latePrimaryIds.stream().filter(links::isSilent).count() > maxLateCount;
     for (ReplicatedLog log : logs) {
-      if ((log.hasUnappliedCommit() || log.hasClaim())
-          && (followsAll || !log.isFedByLocalMember())) {
+      if (followsAll || !log.isFedByLocalMember()) {
         applyQueue.addLog(log);
       }
       Grant grant = view.getGrant(log.getShard());

@@ -50,9 +50,9 @@ final class LogForwarder {
   }
 
   /** Sends the notice of this post, the second standby of {@code grant}, to the followers. */
-  void forwardNotice(Grant grant, LogPosition position) {
+  void forwardNotice(Grant grant, LogPosition position, LogPosition commit) {
     if (!view.isRadio(view.getLocalPostId())) {
-      forEachFollower(grant, session -> session.forwardNotice(grant.shard(), position));
+      forEachFollower(grant, session -> session.forwardNotice(grant.shard(), position, commit));
     }
   }
 

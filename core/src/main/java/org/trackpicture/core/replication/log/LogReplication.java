@@ -165,7 +165,7 @@ public final class LogReplication {
     if (standbyIndex == 0) {
       logs.get(grant.shard()).setOwnNotice(position, isOneOfTwo);
     } else {
-      forwarder.forwardNotice(grant, position);
+      forwarder.forwardNotice(grant, position, logs.get(grant.shard()).getStore().getCommit());
     }
   }
 

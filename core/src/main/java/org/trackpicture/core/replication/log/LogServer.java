@@ -6,16 +6,22 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.BatchingPolicy;
 
 /** Serves this post's copies of the logs. It needs no role in a shard for that. */
 final class LogServer {
+  /** In a lasting overload, followers would fetch the entries of a longer queue a second time. */
+  private static final long OVERLOAD_QUEUE_MILLIS = 600;
+
   private final Clock clock;
   private final IntFunction<FollowerSession> sessionFactory;
   private final Map<Integer, FollowerSession> sessionsByPeer = new HashMap<>();
 
   /** The same sessions, in the order of their next turn. */
   private final ArrayDeque<FollowerSession> sessions = new ArrayDeque<>();
+
+  private long overloadEndMillis = Long.MIN_VALUE;
 
   LogServer(Clock clock, IntFunction<FollowerSession> sessionFactory) {
     this.clock = clock;
@@ -53,8 +59,13 @@ final class LogServer {
    */
   boolean isCongested() {
     long nowMillis = clock.getMonotonicMillis();
-    long lateCount = sessions.stream().filter(session -> session.hasBacklog(nowMillis)).count();
-    return lateCount > 1 && 2 * lateCount > sessions.size();
+    long limitMillis =
+        nowMillis
+            - (nowMillis < overloadEndMillis ? OVERLOAD_QUEUE_MILLIS : TimeBase.LAG_BOUND_MILLIS);
+    long lateCount = sessions.stream().filter(session -> session.hasBacklog(limitMillis)).count();
+    boolean isCongested = lateCount > 1 && 2 * lateCount > sessions.size();
+    overloadEndMillis = isCongested ? nowMillis + EntryStore.RETENTION_MILLIS : overloadEndMillis;
+    return isCongested;
   }
 
   void sendDueMessages(long nowMillis) {

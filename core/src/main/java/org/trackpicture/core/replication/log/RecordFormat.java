@@ -13,21 +13,23 @@ final class RecordFormat {
   /** The as-of time of a commit that names none. */
   static final long NO_TIME = Long.MIN_VALUE;
 
+  /** What a record states of a position. The ordinals are in its flags. */
+  enum Kind {
+    /** It is saved, and the sender has sent or omitted every entry up to it. */
+    COMMIT,
+    /** It is saved, and the sender has yet to send entries up to it. */
+    EARLY_COMMIT,
+    // One of two standbys has synced it.
+    FIRST_NOTICE,
+    SECOND_NOTICE
+  }
+
   /** Receives the records of a message. */
   interface Handler {
     void onEntry(int shard, LogEntry entry);
 
-    /**
-     * {@code position} is saved, and nothing after it was before the cluster time {@code
-     * asOfMillis}. With {@code isAhead}, the sender has yet to send entries up to it.
-     */
-    void onCommit(int shard, LogPosition position, long asOfMillis, boolean isAhead);
-
-    /**
-     * One of two standbys has synced {@code position}, and nothing after it was saved before the
-     * cluster time {@code asOfMillis}.
-     */
-    void onNotice(int shard, int standbyIndex, LogPosition position, long asOfMillis);
+    /** Nothing after {@code position} was saved before the cluster time {@code asOfMillis}. */
+    void onPosition(Kind kind, int shard, LogPosition position, long asOfMillis);
   }
 
   // The flags in the first byte of a record.
@@ -40,10 +42,9 @@ final class RecordFormat {
   private static final int HAS_DIGEST = 64;
   private static final int IS_FORWARDED = 128;
 
-  // The flags of commits and notices, which do not use those of entries.
-  private static final int IS_AHEAD = 16;
-  private static final int IS_NOTICE = 32;
-  private static final int IS_OF_SECOND_STANDBY = 64;
+  // A commit or notice has its kind in place of the flags of entries.
+  private static final Kind[] KINDS = Kind.values();
+  private static final int KIND_SHIFT = 4;
 
   /** A position of the same epoch has another index, so this difference announces an epoch. */
   private static final int EPOCH_ESCAPE = 0;
@@ -96,20 +97,10 @@ final class RecordFormat {
     state.versionFloor = entry.versionFloor();
   }
 
-  void writeCommit(
-      int shard, LogPosition position, long asOfMillis, boolean isAhead, ByteWriter writer) {
-    writePosition(isAhead ? IS_AHEAD : 0, shard, position, asOfMillis, writer);
-  }
-
-  void writeNotice(
-      int shard, int standbyIndex, LogPosition position, long asOfMillis, ByteWriter writer) {
-    int flags = IS_NOTICE | (standbyIndex == 0 ? 0 : IS_OF_SECOND_STANDBY);
-    writePosition(flags, shard, position, asOfMillis, writer);
-  }
-
-  private void writePosition(
-      int flags, int shard, LogPosition position, long asOfMillis, ByteWriter writer) {
-    startRecord(flags | (asOfMillis == NO_TIME ? 0 : HAS_AS_OF), shard, position, writer);
+  void writePosition(
+      Kind kind, int shard, LogPosition position, long asOfMillis, ByteWriter writer) {
+    int flags = kind.ordinal() << KIND_SHIFT | (asOfMillis == NO_TIME ? 0 : HAS_AS_OF);
+    startRecord(flags, shard, position, writer);
     getState(shard).position = LogPosition.getLater(getState(shard).position, position);
     if (asOfMillis != NO_TIME) {
       long asOfUnits = Math.floorDiv(asOfMillis, MILLIS_PER_TIME_UNIT);
@@ -157,12 +148,8 @@ final class RecordFormat {
       }
       state.position = LogPosition.getLater(state.position, position);
       long asOfMillis = (flags & HAS_AS_OF) != 0 ? readAsOfMillis(reader) : NO_TIME;
-      if ((flags & IS_NOTICE) != 0) {
-        handler.onNotice(
-            lastShard, (flags & IS_OF_SECOND_STANDBY) != 0 ? 1 : 0, position, asOfMillis);
-      } else {
-        handler.onCommit(lastShard, position, asOfMillis, (flags & IS_AHEAD) != 0);
-      }
+      handler.onPosition(
+          KINDS[(flags >> KIND_SHIFT) % KINDS.length], lastShard, position, asOfMillis);
     }
   }
 

@@ -7,6 +7,7 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.AsOfTimes;
+import org.trackpicture.core.replication.log.RecordFormat.Kind;
 import org.trackpicture.core.wire.ByteWriter;
 
 /** The records that wait for the next message to one peer. */
@@ -50,23 +51,17 @@ final class RecordOutput {
     sentStateCounter.add(entry.getUpdateCount());
   }
 
-  void writeCommit(int shard, LogPosition position) {
-    format.writeCommit(shard, position, RecordFormat.NO_TIME, false, writer);
+  void writePosition(Kind kind, int shard, LogPosition position) {
+    format.writePosition(kind, shard, position, RecordFormat.NO_TIME, writer);
   }
 
-  /** Writes a commit with the local time before which nothing after {@code position} was saved. */
-  void writeClaim(int shard, LogPosition position, long asOfMillis, boolean isAhead) {
-    format.writeCommit(shard, position, toClusterMillis(asOfMillis), isAhead, writer);
-  }
-
-  void writeNotice(int shard, int standbyIndex, LogPosition position, long asOfMillis) {
-    format.writeNotice(shard, standbyIndex, position, toClusterMillis(asOfMillis), writer);
-  }
-
-  private long toClusterMillis(long asOfMillis) {
-    return asOfMillis == AsOfTimes.NEVER_MILLIS
-        ? RecordFormat.NO_TIME
-        : asOfMillis + AsOfTimes.getClusterOffsetMillis(view, clock);
+  /** Also writes the local time before which nothing after {@code position} was saved. */
+  void writeClaim(Kind kind, int shard, LogPosition position, long asOfMillis) {
+    long clusterMillis =
+        asOfMillis == AsOfTimes.NEVER_MILLIS
+            ? RecordFormat.NO_TIME
+            : asOfMillis + AsOfTimes.getClusterOffsetMillis(view, clock);
+    format.writePosition(kind, shard, position, clusterMillis, writer);
   }
 
   void flushRecords() {
