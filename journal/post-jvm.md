@@ -428,6 +428,6 @@ Rejected, each side by side in one run:
 | A tenuring threshold of 12 with two collector threads | The same memory, and 44% more time in pauses |
 | A young generation of 32 MiB, Netty's unpooled allocator and an unrelocated class archive | 4 MiB together |
 
-**What stands in the way.** A relay's stream and mirror take 0.17 core, of which 0.09 is the full model's arithmetic; without both, a post is below 0.3.0. A restarted
+**What stands in the way.** A relay's stream and mirror take 0.17 core, of which 0.09 is the full model's arithmetic; without both, a post takes less than the worst one of 0.3.0. A restarted
 post compiles for 25 s or more, which alone is 0.26 core in a run of 120 s. An archive of classes might save 5 s of that, but JDK 17 accepts one only at the path where it was made.
 The memory outside the heap and the live data exceed 320 MiB before any room for the collector.
