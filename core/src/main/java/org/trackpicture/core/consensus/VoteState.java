@@ -27,15 +27,6 @@ record VoteState(int register, int instance, Ballot promised, @Nullable Accepted
         Accepted.selectHigher(accepted, other.accepted));
   }
 
-  /** A ballot has one value, so the values need no comparison. */
-  boolean isSameAs(VoteState request) {
-    return instance == request.instance
-        && promised.equals(request.promised)
-        && (accepted == null
-            ? request.accepted == null
-            : request.accepted != null && accepted.ballot().equals(promised));
-  }
-
   /** Returns the accepted value, which must be present. */
   Decree toDecree() {
     return new Decree(register, instance, Objects.requireNonNull(accepted).value());

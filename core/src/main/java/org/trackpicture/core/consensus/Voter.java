@@ -187,7 +187,7 @@ final class Voter {
         messenger.sendToMember(senderId, decision);
       } else if (requested != null && canVote(requested.register(), message.rosterVersion())) {
         VoteState state = castVote(requested);
-        if (state.isSameAs(requested)) {
+        if (state.equals(requested)) {
           answer.votes().add(Vote.fromRequest(requested));
         } else {
           answer.voteStates().add(state);

@@ -203,9 +203,11 @@ final class Router {
   @Nullable Grant getExpectedGrant(int shard) {
     Grant grant = view.getGrant(shard);
     Hint hint = hintsByShard.get(shard);
+    // On a full radio link, the decision can follow its proposal by many seconds.
     if (hint != null
-        && clock.getMonotonicMillis() < hint.expiryMillis()
-        && (grant == null || hint.proposal().epoch() > grant.epoch())) {
+        && (grant == null || hint.proposal().epoch() > grant.epoch())
+        && (clock.getMonotonicMillis() < hint.expiryMillis()
+            || (grant != null && !view.isAlive(grant.owner())))) {
       return hint.proposal();
     }
     hintsByShard.remove(shard);
