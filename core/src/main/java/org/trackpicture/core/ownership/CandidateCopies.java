@@ -198,9 +198,11 @@ final class CandidateCopies {
       // A copy follows only batches, and another post's higher log can replace the stored one.
       return copy.isBroken || !copy.holds(storedLog.getPosition());
     }
+    // One retransmission on a full geostationary path exceeds the timeout of an urgent copy.
+    long timeoutMillis = (sender.areCopiesUrgent() ? 1L : 2L) * TimeBase.VOTE_BOUND_MILLIS;
     return copy.isBroken
         || sender.hasFailed(postId)
-        || clock.getMonotonicMillis() - copy.progressMillis > TimeBase.VOTE_BOUND_MILLIS
+        || clock.getMonotonicMillis() - copy.progressMillis > timeoutMillis
         || storedLog.getPosition().index() - oldest.position().index()
             > MAX_UNACKNOWLEDGED_UPDATE_COUNT;
   }
