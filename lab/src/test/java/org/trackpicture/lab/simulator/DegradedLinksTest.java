@@ -82,7 +82,11 @@ class DegradedLinksTest {
               seed);
       Machine degraded = loaded.cluster.getMachine(2);
       degraded.setLinkClass(new LinkClass("slow", 256, 300, LinkClass.RADIO.lossProbability));
-      loaded.runForMillis(25_000);
+      loaded.runForMillis(20_000);
+      // The return of a home shard has its own results, for up to 5 s after its grant.
+      List<Grant> grants = loaded.getGrants();
+      loaded.runForMillis(5_000);
+      loaded.runForMillis(loaded.getGrants().equals(grants) ? 0 : 5_000);
 
       loaded.startWindow(5_000);
       loaded.runForMillis(10_000);
