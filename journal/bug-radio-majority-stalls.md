@@ -118,10 +118,14 @@ because the mesh, five fast posts and the new stream each get a share. So it los
 **Still open.** This is no physical bound. One copy of the missed entries through the relay would do, and the downlink could be shared without a surplus.
 `RadioBrigadeTest` and `RadioBrigadeReturnTest` remain expected failures.
 
+## With brief votes
+
+[Brief votes](vote-size.md) bring the partition's last grant to 2.7 s with seed 7. The return still takes up to 5.4 s with seed 2, and both tests remain expected failures. A returning fast post sends a radio nothing new for 3 s,
+because its segments from the partition are unacknowledged. Those wait behind the radio's downlink, which gets the mesh and up to 23 kB/s from the fast posts in the first second, most of it repairs and headers.
+
 ## A takeover among 24 radios
 
-`DegradedLinksTest.twentyFourRadiosAloneCarryLoadAndTakeOver` is an expected failure: the slowest shard saves a new report after
-5,083 ms, and the bound is 5,000. Recent builds passed, or took up to 5,458 ms; no single commit was identified. One survivor takes
+`DegradedLinksTest.twentyFourRadiosAloneCarryLoadAndTakeOver` passes again. It had taken 5,083 ms, and up to 5,458 ms in other builds. One survivor takes
 three shards over one radio uplink. The slowest spends 0.9 s on suspicion, 1.4 s on the copy and 0.55 s on the vote. Its ingress
 learns the grant 0.75 s later, the retries arrive after 0.35 s, and their save takes 1.15 s. Pacing the backlog without regard to the
 link's queue gives the same 5,083 ms.

@@ -36,3 +36,11 @@ original test has a load.
 **Tests.** `ResultLimitTest.noReportFailsWhileALostPostIsReplaced` has the original assertion, and is an expected failure.
 `onlyReportsOnTheirWayToALostMemberEndUnknown` allows `unknown` only in the window that the arithmetic gives for each role, which is empty for the first
 standby. `busyShardRefusesNoReportWhileItsStandbyIsReplaced` covers the backlog.
+
+## What fails in `double-loss`
+
+A simulated double loss at full load failed 1,308 attempts, of which 1,000 belonged to two radios that lost their relay. The copy for a radio's third member took the uplink just as its backlog could leave.
+That copy now waits 5 s. With that and the second backup relay, a like run failed 250. It killed the same two posts in the other order.
+
+Half of those are `unknown` for another reason. The second loss makes the newest member the owner, and that has known the log for under 5 s. It cannot tell whether a superseded retry was saved by its first copy.
+Its answer could state how long it has known the log, for the ingress to compare with the request's age. That was not built; it is 0.04% of the reports of those 15 s.

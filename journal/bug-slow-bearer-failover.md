@@ -19,8 +19,7 @@ the other sessions were replaced, and a simulated downlink was overfull then. Th
 
 In the same run, 66% of the reports failed, and the longest stall was 72 s. Two things stand in the way of saving an alert within 5 s.
 
-- **Ten of 84 groups have no member with a second bearer.** They stop until a satellite returns. `experiments/backup-bearer-placement.patch`
-  addresses that, on an earlier planner.
+- **Ten of 84 groups had no member with a second bearer.** Placement now gives each group one, if the backup bearers make a quorum.
 - **The two line-of-sight posts with a radio are the only survivors of most other groups.** One of them runs about 40 votes. Each costs it some 200
   bytes to each of 13 voters, which is 3.6 s of its radio without headers, heartbeats, copies or a second ballot. Spreading the groups over the
   geostationary posts would add 0.5 s to every report at all other times.
@@ -37,6 +36,24 @@ Simulated at a twentieth of the load, with seed 1, these of the 72 to 74 groups 
 The renewals were the largest waste: the sessions ended before the post knew that it was a radio, so it proposed its old groups again, and had to
 complete each of those votes first. Most alerts of those 20 s still end `unknown` or are refused.
 
-**Tried without gain.** A radio that waits 1.5 s after a session reset before it names a backup.
+## With brief votes
+
+[Votes](vote-size.md) now take a fifth of those bytes. A profile also showed that each shard with a slow or impaired member searched a whole plan every 20 ms, which took
+two thirds of the simulated posts' processor time. A member now rates only the standbys of its shard. A post that hears no fast post defers to its fast partners for 1.5 s in place of 6.
+
+These are simulated runs of the last fault alone, with seed 1. They count the time to a shard's first saved report, which follows its grant by seconds.
+
+| Load | Build | Of 84 shards, saving after 6 s | After 12 s | After 19 s |
+| --- | --- | --- | --- | --- |
+| A twentieth | Before | 6 | 14 | Not traced |
+| A twentieth | Now | 11 | 62 | 80 |
+| Full | Now, with the preference below | 8 | 11 | 25; 31 after 30 s |
+
+**The target is still missed, and the cause is now the copies.** The two line-of-sight survivors are alone in about 30 groups each, and must copy each to a candidate before any vote.
+At full load that is 5 kB per shard to a radio, or 160 to 220 kB from each. Its 256 kbit/s leave the copies 5 to 10 kB/s: headers take 40%, mostly for heartbeats to its partners, and the picture and repairs
+another 30%. So 5 s is out of reach unless two members of each group survive. With two equipped posts that are near, that would put every group on those two, or on a
+geostationary post, at 0.5 s for each report at all other times.
+
+**Tried without gain.** Only posts that have just lost their satellite as candidates: their copies have a third of the size, but their downlinks were as full, and groups were renewed again and again. A radio that waits 1.5 s after a session reset before it names a backup.
 
 **Test.** `BearerTest.watchedTracksLagLessThanThreeSecondsWhenEverySatelliteFails` is an expected failure.

@@ -13,7 +13,7 @@ time go? Each row is one run of 24 posts.
 | `radio-brigade` | `221baa6c`, 1, 130 s | 6 | In the partition, p99 1.52 s and 0.006% failed; outside it, p99 3.57 s at fast posts and 20 s at radios | Six stalls of 5.1 to 7.9 s, all [at the return](bug-radio-majority-stalls.md); both p99s outside the partition |
 
 A shorter load has the same faults closer together, so the two runs of `double-loss` cannot be compared directly. The radios' p99, which has no target there,
-was 27 s in the first and 48 s in the second, in which one post was in the groups of 86% of the reports. Neither figure was traced. `degraded-links` and `mass-takeover` were not run.
+was 27 s in the first and 48 s in the second, in which one post was in the groups of 86% of the reports. Neither figure was traced.
 
 The host withheld 4% of the processor time in the last two runs, and 7% during `gray-failures`, whose 18 faults were 17 s apart in place of 45 s. The analysis of `double-loss` ran
 for 34 s at low priority beside the warm-up of `area-jamming`.
@@ -35,3 +35,14 @@ only removes it. In the other, of 5.1 s, a radio lost one standby by a false tak
 
 Its three `limit-cpu` faults ran again at `3a41a57c`, with seed 1, for their full 30 s and 45 s apart. There was no violation or false takeover. The slowest result took 4.5 s,
 the longest stall 2.8 s, and 0.005% of the healthy posts' reports failed. The other 15 faults were not repeated.
+
+## `mass-takeover` and `degraded-links`
+
+The question: do these two, which never ran on this version, meet their targets on real processes? Each ran once with seed 1, with its faults closer together and shorter.
+
+| Scenario | Build, faults, load time | Violations | Figures | Missed |
+| --- | --- | --- | --- | --- |
+| `mass-takeover` | `aa692d20`, 5 of its 10, 170 s | 0 | Takeover 1.91 s; replacement of a standby 2.28 s; other links at most 1.10 times their rate; no false takeover | None |
+| `degraded-links` | Just before `fda72eae`, all 8, 130 s | 0 | Stall 4.85 s; 0.41% of healthy posts' reports failed; fast saved-to-shown p99 0.85 s; no false takeover | None |
+
+The stall has little margin. Its longest three, of 4.5 to 4.8 s, followed the falls of a geostationary link and a loss of 20%. The host withheld 3% of the processor time in the second run.

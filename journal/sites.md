@@ -25,11 +25,10 @@ could save almost nothing. `site` is therefore mainly a placement rule, and chan
 The last rule cannot see a `force-recover` elsewhere, as the guarantees state for any cut-off group. The post's state stays `cut_off`,
 and its overall lag is that of the shards outside.
 
-## A backup bearer in each group: not landed
+## A backup bearer in each group
 
-`experiments/backup-bearer-placement.patch` applies to the commit that adds it. The second standby supplies the bearer, within its limit on
-the share of reports, so that a single equipped post does not join every group. Its placement tests pass. With it,
-`BearerTest.failoverUnderLoad...` measured a lag of 3,000 ms against a bound of less than 3,000 ms, and the cause was not investigated.
+The last standby supplies the bearer, within its limit on the share of reports. The rule applies only if the radios and the backup bearers are a quorum: a single equipped
+geostationary post would otherwise join two thirds of the groups, and delay them for nothing. [The failure of every satellite](bug-slow-bearer-failover.md) has its effect.
 
 ## Not tested
 
