@@ -51,6 +51,9 @@ the primary's own position had been stored anew. That position now stays among t
   alias's merge and accepted the alert, while the alias completed its separation at the root and so never fetched it. A script then lost it in six of six timings. A track now takes no request of
   its aliases, and no new merge, until its own separation is complete, and the root takes no step for the alias of a separated track. Fetching the facts once more before their deletion was rejected by reasoning,
   because the root's copy of the merge deletes them too when it arrives.
+- An alert that the alias saved after the first transfer was only in its tombstone until the second. With the primary's group cut off in between, an independent test had 15 of 120
+  emergencies hidden until the link returned. The alias now stays until its primary has an alert of each kind that it shows. Comparing single alerts was rejected by reasoning, because a device that repeats its alert
+  would never let the merge end.
 
 ## A track number that gains its address
 

@@ -50,7 +50,21 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
         isAtAlias
             && held.attributes().findPrimaryId() != null
             && settings.getLastExpiryMillis(held) < nowMillis;
-    if (copy == null ? isAtAlias : copy.includesMerge(step.merge()) && !isRenewal) {
+    boolean addsAlert =
+        !isAtAlias
+            && copy != null
+            && copy.phase() == MergeState.Phase.MERGING
+            && copy.startedAtMillis() == step.merge().startedAtMillis()
+            && step.facts().events().stream()
+                .anyMatch(event -> event.isAlert() && !facts.containsEvent(event.key()));
+    boolean hidesAlert =
+        isAtAlias
+            && step.merge().phase() == MergeState.Phase.MERGED
+            && !MergedFacts.coversAlerts(step.facts(), held);
+    if (hidesAlert
+        || (copy == null
+            ? isAtAlias
+            : copy.includesMerge(step.merge()) && !isRenewal && !addsAlert)) {
       return held.toSuperseded();
     }
     Result refusal = isAtAlias ? null : MergeRules.checkTransfer(step, held, facts, settings);

@@ -200,6 +200,23 @@ public final class MergedFacts {
         primaryId, merge.moveMerge(alias.id(), primaryId), moveFacts(facts, alias.id(), primaryId));
   }
 
+  /**
+   * Returns whether the {@code transferred} facts have a lasting alert of each kind that {@code
+   * alias} shows, or have ended that alert. Until then, the alias's tombstone would hide it.
+   */
+  public static boolean coversAlerts(TrackFacts transferred, TrackState alias) {
+    return alias.dropped()
+        || alias.attributes().alerts().stream()
+            .allMatch(
+                alert ->
+                    transferred.events().stream()
+                        .filter(event -> event.isAlert() && event.key().kind() == alert.kind())
+                        .anyMatch(
+                            event ->
+                                !event.isExpired()
+                                    || event.getStatedAtMillis() >= alert.statedAtMillis()));
+  }
+
   /** Returns what {@code primary} holds for {@code aliasId}, as the facts of that id. */
   public static TrackFacts extractAliasFacts(
       TrackState primary, String aliasId, ClusterSettings settings) {

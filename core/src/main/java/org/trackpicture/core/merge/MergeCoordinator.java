@@ -145,10 +145,19 @@ public final class MergeCoordinator {
     if (copy == null ? merge.phase() != Phase.SEPARATED : !copy.includesMerge(merge)) {
       return MergedFacts.createTransfer(alias, merge, primaryId, settings);
     }
+    if (primary != null && merge.phase() == Phase.MERGING) {
+      TrackFacts alerts =
+          alias.attributes().isAlert()
+              ? TrackFacts.NONE.withEvents(
+                  MergedFacts.extractAliasFacts(primary, alias.id(), settings).events())
+              : TrackFacts.NONE;
+      return MergedFacts.coversAlerts(alerts, alias)
+          ? new Request.MergeStep(alias.id(), merge.withPhase(Phase.MERGED), alerts)
+          : MergedFacts.createTransfer(alias, merge, primaryId, settings);
+    }
     // A repeated step renews the retention of the alias's tombstone.
-    return merge.phase() == Phase.MERGING
-            || (merge.phase() == Phase.MERGED
-                && settings.getLastExpiryMillis(alias) < view.getClusterTimeMillis())
+    return merge.phase() == Phase.MERGED
+            && settings.getLastExpiryMillis(alias) < view.getClusterTimeMillis()
         ? new Request.MergeStep(alias.id(), merge.withPhase(Phase.MERGED), TrackFacts.NONE)
         : null;
   }

@@ -354,6 +354,28 @@ class MergeTest {
     assertThat(machines).allMatch(machine -> getTrack(machine, leafId).attributes().isAlert());
   }
 
+  /** Otherwise only the tombstone has the alert for as long as the primary is unreachable. */
+  @ParameterizedTest
+  @ValueSource(ints = {400, 700, 1000})
+  void aliasIsDroppedOnlyAfterItsPrimaryShowsItsAlert(long delayMillis) {
+    reportBoth(AIRCRAFT);
+    Machine owner = cluster.getMachine(cluster.getGrant(2).owner().postId());
+    owner.getProcess().submitRequests(List.of(createDecision(aliasId, primaryId)), results -> {});
+    script.runForMillis(delayMillis);
+
+    assertThat(
+            submitRequest(
+                owner.getProcess(),
+                createReport(aliasId, AIRCRAFT.withValue(Field.COT_TYPE, "b-a-o-tbl"), LATITUDE)))
+        .isInstanceOfSatisfying(
+            Result.Saved.class, saved -> assertThat(saved.primaryId()).isEmpty());
+
+    script.runUntil(
+        "the primary shows the alert", () -> getTrack(owner, primaryId).attributes().isAlert());
+    assertThat(isListed(owner)).as("the merge is complete").isFalse();
+    waitForMerge();
+  }
+
   private void mergeTracks() {
     reportBoth(AIRCRAFT);
     assertThat(submitRequest(createDecision(aliasId, primaryId))).isInstanceOf(Result.Saved.class);
