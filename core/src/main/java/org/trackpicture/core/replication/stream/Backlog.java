@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.TrackEncoder;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 
 /**
@@ -70,10 +71,10 @@ final class Backlog {
    * its group also stays in the earlier one.
    */
   static final class Group {
-    final int index;
+    private final int index;
     private final Priority priority;
     private final boolean isDistant;
-    final SlotSweep sweep = new SlotSweep();
+    private final SlotSweep sweep = new SlotSweep();
 
     /** The slots with a saved change. The sweep also has previews, and lacks deferred changes. */
     private final SlotSweep savedSlots = new SlotSweep();
@@ -157,7 +158,7 @@ final class Backlog {
   /** The part of the narrow share that creations take, which no longer deadline would reduce. */
   private double narrowQueueShare;
 
-  private long idleMillis = Long.MIN_VALUE;
+  private long idleMillis = AsOfTimes.NEVER_MILLIS;
   private BitSet distantShards = new BitSet();
   private @Nullable ReplicaEntry[] entriesBySlot = {};
 
@@ -273,7 +274,14 @@ final class Backlog {
     removeSlot(slot);
   }
 
-  void setCursor(Frame.Cursor cursor) {
+  /** {@code clusterOffsetMillis} is the cluster time minus the monotonic time. */
+  Frame.Cursor getCursor(Group group, long clusterOffsetMillis) {
+    return new Frame.Cursor(
+        group.index, group.sweep.getCursorSlot(), Math.max(0, idleMillis + clusterOffsetMillis));
+  }
+
+  void setCursor(Frame.Cursor cursor, long clusterOffsetMillis) {
+    idleMillis = Math.max(idleMillis, cursor.idleMillis() - clusterOffsetMillis);
     groups[cursor.groupIndex()].sweep.setCursorSlot(cursor.slot());
   }
 

@@ -41,8 +41,11 @@ record Frame(Progress whole, Progress watched, long previewTime, byte[] encodedS
     static final long NOT_REPLACING = -1;
   }
 
-  /** The slot at which the sweep of a {@link Backlog.Group} continues. Only a mirror is told. */
-  record Cursor(int groupIndex, int slot) {}
+  /**
+   * The slot at which the sweep of a {@link Backlog.Group} continues, and the cluster time at which
+   * the link was last idle. Only a mirror is told.
+   */
+  record Cursor(int groupIndex, int slot, long idleMillis) {}
 
   void decodeStates(TrackDecoder decoder, TrackDecoder.StateHandler handler) {
     if (encodedStates.length > 0) {

@@ -353,7 +353,8 @@ final class OutboundStream {
         scanner.continueScans(
             !isRecovering, nowMillis, subscription -> finishComparison(subscription, nowMillis));
     // The oldest changes follow the cursor. Those of a later scan would wait for a whole sweep.
-    resumedCursors.forEach(unsent::setCursor);
+    resumedCursors.forEach(
+        cursor -> unsent.setCursor(cursor, view.getClusterTimeMillis() - nowMillis));
     if (!isScanning) {
       resumedCursors.clear();
     }

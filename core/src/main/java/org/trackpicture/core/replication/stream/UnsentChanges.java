@@ -85,8 +85,8 @@ final class UnsentChanges {
     this.subscriptionFinder = subscriptionFinder;
   }
 
-  void setCursor(Frame.Cursor cursor) {
-    backlog.setCursor(cursor);
+  void setCursor(Frame.Cursor cursor, long clusterOffsetMillis) {
+    backlog.setCursor(cursor, clusterOffsetMillis);
   }
 
   void setDistantShards(BitSet shards) {
@@ -207,7 +207,7 @@ final class UnsentChanges {
         backlog.takeEntries(
             budgetBytes, textBudget, getSweepIntervalMillis(intervalMillis), nowMillis);
     if (selection != null) {
-      return encodeSelection(selection, clusterMillis);
+      return encodeSelection(selection, nowMillis, clusterMillis);
     }
     int maxCount = queueEstimate.getStateCount(budgetBytes);
     if (queue.size() < (nowMillis - queueEmptiedMillis < intervalMillis ? maxCount : 1)) {
@@ -247,7 +247,7 @@ final class UnsentChanges {
     return states;
   }
 
-  private Batch encodeSelection(Backlog.Selection selection, long clusterMillis) {
+  private Batch encodeSelection(Backlog.Selection selection, long nowMillis, long clusterMillis) {
     // Collected entries can share an id. A tombstone after a later state would free that one's
     // slot.
     Map<String, TrackState> statesById = new LinkedHashMap<>();
@@ -274,7 +274,7 @@ final class UnsentChanges {
     List<TrackState> states = new ArrayList<>(statesById.values());
     Backlog.Group group = selection.group();
     Frame.Cursor cursor =
-        selection.isSweep() ? new Frame.Cursor(group.index, group.sweep.getCursorSlot()) : null;
+        selection.isSweep() ? backlog.getCursor(group, clusterMillis - nowMillis) : null;
     Batch batch =
         encodeStates(
             states,

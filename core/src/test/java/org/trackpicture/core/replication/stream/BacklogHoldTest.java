@@ -105,6 +105,23 @@ class BacklogHoldTest {
   }
 
   @Test
+  void backupDefersIfTheLostRelayKeptUp() {
+    Backlog relayBacklog = new Backlog();
+    TextBudget textBudget = new TextBudget(new TrackEncoder(Precision.STANDARD), 1_000);
+    relayBacklog.takeEntries(1_000, textBudget, 0, 500);
+    relayBacklog.addEntry(addChange(Priority.ROUTINE, 3_000), 0, Priority.ROUTINE, 500);
+    Backlog.Group group = relayBacklog.takeEntries(1_000, textBudget, 0, 600).group();
+    ReplicaEntry timely = addChange(Priority.ROUTINE, 1_200);
+
+    // The relay was idle 5 s before the backup's present time.
+    long clusterMillis = 1_800_000_000_000L;
+    backlog.setCursor(
+        relayBacklog.getCursor(group, clusterMillis - 5_500), clusterMillis - NOW_MILLIS);
+
+    assertThat(takeFrame()).containsExactly(timely);
+  }
+
+  @Test
   void watchedChangeIsNeverDeferred() {
     recordIdleLink(5_000);
     addChange(Priority.WIDE, 3_000);
