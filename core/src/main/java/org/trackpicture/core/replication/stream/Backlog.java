@@ -45,8 +45,8 @@ final class Backlog {
   // A full link drains the backlog of a fault slowly, so every later change would be late too. From
   // the first age, routine changes beyond the second are therefore deferred: they get the capacity
   // that the others leave at that age, unless their track's next change replaces them.
-  private static final long MAX_TIMELY_AGE_MILLIS = 1_500;
-  private static final long MIN_DEFERRED_AGE_MILLIS = 1_200;
+  private static final long MAX_TIMELY_AGE_MILLIS = 2_500;
+  private static final long MIN_DEFERRED_AGE_MILLIS = 1_400;
 
   /** A link that has not been idle for this long may be overloaded, and defers nothing. */
   private static final long MAX_DEFERRAL_MILLIS = 10_000;

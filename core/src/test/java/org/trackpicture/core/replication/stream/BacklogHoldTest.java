@@ -83,7 +83,7 @@ class BacklogHoldTest {
   void overdueChangeOfAFaultFollowsTheTimelyOnesAndStillCountsAsUnsent() {
     recordIdleLink(5_000);
     ReplicaEntry overdue = addChange(Priority.ROUTINE, 3_000);
-    ReplicaEntry timely = addChange(Priority.ROUTINE, 1_200);
+    ReplicaEntry timely = addChange(Priority.ROUTINE, 1_400);
 
     assertThat(takeFrame()).containsExactly(timely);
     assertThat(backlog.getOldestMillis(priority -> true)).isEqualTo(NOW_MILLIS - 3_000);
@@ -96,10 +96,10 @@ class BacklogHoldTest {
     recordIdleLink(5_000);
     ReplicaEntry overdue = addChange(Priority.ROUTINE, 3_000);
     addChange(Priority.ROUTINE, 3_000);
-    addChange(Priority.ROUTINE, 1_200);
+    addChange(Priority.ROUTINE, 1_400);
     takeFrame();
 
-    backlog.addEntry(overdue, 0, Priority.ROUTINE, NOW_MILLIS - 1_200);
+    backlog.addEntry(overdue, 0, Priority.ROUTINE, NOW_MILLIS - 1_400);
 
     assertThat(takeFrame()).containsExactly(overdue);
   }
@@ -111,7 +111,7 @@ class BacklogHoldTest {
     relayBacklog.takeEntries(1_000, textBudget, 0, 500);
     relayBacklog.addEntry(addChange(Priority.ROUTINE, 3_000), 0, Priority.ROUTINE, 500);
     Backlog.Group group = relayBacklog.takeEntries(1_000, textBudget, 0, 600).group();
-    ReplicaEntry timely = addChange(Priority.ROUTINE, 1_200);
+    ReplicaEntry timely = addChange(Priority.ROUTINE, 1_400);
 
     // The relay was idle 5 s before the backup's present time.
     long clusterMillis = 1_800_000_000_000L;
@@ -125,7 +125,7 @@ class BacklogHoldTest {
   void watchedChangeIsNeverDeferred() {
     recordIdleLink(5_000);
     addChange(Priority.WIDE, 3_000);
-    addChange(Priority.WIDE, 1_200);
+    addChange(Priority.WIDE, 1_400);
 
     assertThat(takeFrame()).hasSize(2);
   }
@@ -134,7 +134,7 @@ class BacklogHoldTest {
   void linkThatStaysBusyDefersNothing() {
     recordIdleLink(11_000);
     addChange(Priority.ROUTINE, 3_000);
-    addChange(Priority.ROUTINE, 1_200);
+    addChange(Priority.ROUTINE, 1_400);
 
     assertThat(takeFrame()).hasSize(2);
   }
