@@ -51,7 +51,9 @@ follows nobody once a detour makes its partner heard again, and it probably lear
 substitute while a partner is reached only indirectly. The other simulator tests were not run with the patch.
 
 **A relay that hears nobody.** `OneWayRelayTest` passed until the choice of backups changed. With either of two orders among equal backups, one of its three seeds now exceeds the 2 s
-(2.35 s with the present one). The cause was not traced, and no further order was tried for a pass. It is an expected failure with its bound unchanged.
+(2.35 s then). The change of relay is not the cause: the backup continues 1.1 to 1.6 s after the cut. The updates that only the deaf post knew to be saved reach the fast posts
+after 1.5 s, and the hop from a geostationary relay adds 0.33 s and up to 0.2 s of batching. Eight seeds had 1.93 to 2.08 s at the radio, so the order of the backups only changes which seed fails.
+It is an expected failure with its bound unchanged.
 
 **A one-way cut outside a pair.** That case of `LogReplicationLoadTest` passed before [owners sent the entries](owner-sends-entries.md) and repairs changed. One satellite post was then
 2.5 s behind: a replaced first standby whose successor did not hear it. Such a post now has a substitute until its successor's first claim, and the case passes with its bound unchanged.

@@ -13,7 +13,13 @@ posts and 32 cores, with 1.7% of the time stolen. That build suspended sessions 
 | Watched tracks last over 2 s behind, s | Never | Never | 7.6 | Never | Never | Never | 6.5 | 2.1 |
 
 No promise was violated, no other post changed its bearer, and no shard stalled for over 2.4 s. The two late figures fall into the time in which
-the other sessions were replaced, and a simulated downlink was overfull then. The pace has been halved since; that cause is not confirmed.
+the other sessions were replaced, and a simulated downlink was overfull then. The pace has been halved since.
+
+A simulation of `06a77864` (16 fast posts, the full load, four jams, seed 1) had no late watched track within the lab's figure. The first reports were saved after 2.2, 2.4 and 2.6 s, and after 3.2 s at a
+line-of-sight post. A submission is complete only once all its shards have been taken over, and that post is in half of the groups. The figure was not measured again on real posts.
+
+That trace also suggests the cause of the two late figures. About 12 s after a jam, the post's home shards return to it. Their copy takes 150 kbit of the downlink, and requests take 300 kbit more within 2 s, probably
+its own, which the relay forwards back to their new owner. The stated lag of watched tracks then reaches 3.2 to 3.6 s. At the earlier pace, that fell at about 7 s.
 
 ## Every satellite link fails
 

@@ -13,7 +13,7 @@ time go? Each row is one run of 24 posts.
 | `radio-brigade` | `221baa6c`, 1, 130 s | 6 | In the partition, p99 1.52 s and 0.006% failed; outside it, p99 3.57 s at fast posts and 20 s at radios | Six stalls of 5.1 to 7.9 s, all [at the return](bug-radio-majority-stalls.md); both p99s outside the partition |
 
 A shorter load has the same faults closer together, so the two runs of `double-loss` cannot be compared directly. The radios' p99, which has no target there,
-was 27 s in the first and 48 s in the second, in which one post was in the groups of 86% of the reports. Neither figure was traced.
+was 27 s in the first and 48 s in the second, in which one post was in the groups of 86% of the reports. Both came from [new streams](second-backup.md).
 
 The host withheld 4% of the processor time in the last two runs, and 7% during `gray-failures`, whose 18 faults were 17 s apart in place of 45 s. The analysis of `double-loss` ran
 for 34 s at low priority beside the warm-up of `area-jamming`.

@@ -116,7 +116,7 @@ The simulator has no such delay: its longest during 300 returns was 1.77 s befor
 
 ## A mirrored backup
 
-This replaces the backup subscription above. A decoder has the same state as its encoder, so a post that has decoded every record can encode the next one.
+This replaces the backup subscription above, and [a second backup](second-backup.md) was added later. A decoder has the same state as its encoder, so a post that has decoded every record can encode the next one.
 
 | Question | Chosen | Not built |
 | --- | --- | --- |

@@ -10,6 +10,8 @@ import java.util.Collections;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Precision;
@@ -92,6 +94,33 @@ class RelayFailureTest {
                 .getValueAtPercentile(99))
         .isLessThan(2_000);
     assertThat(getRadioCount(loaded, "picture_streams_resumed")).isEqualTo(1);
+  }
+
+  /** The radio's second standby is its first backup. A negative interval loses that post first. */
+  @ParameterizedTest
+  @ValueSource(ints = {-2_500, -1_000, 0, 700, 1_200, 2_500})
+  void streamContinuesWhenTheRelayAndItsFirstBackupAreLost(int intervalMillis) {
+    List<LinkClass> links = new ArrayList<>(Collections.nCopies(7, SATELLITE));
+    links.set(RADIO_ID, RADIO);
+    LoadedCluster loaded = new LoadedCluster(links, Precision.STANDARD, 300, 100, 1);
+    loaded.runForMillis(10_000);
+    long sourceChangeCount = getRadioCount(loaded, "picture_source_changes");
+    Grant grant =
+        loaded.getGrants().stream()
+            .filter(any -> any.owner().postId() == RADIO_ID)
+            .findAny()
+            .orElseThrow();
+    assertThat(grant.standby().postId()).isEqualTo(getRelayId(loaded));
+    int firstIndex = intervalMillis < 0 ? 1 : 0;
+
+    loaded.cluster.getMachine(grant.standbys().get(firstIndex).postId()).crashProcess();
+    loaded.runForMillis(Math.abs(intervalMillis));
+    loaded.cluster.getMachine(grant.standbys().get(1 - firstIndex).postId()).crashProcess();
+    loaded.runForMillis(8_000);
+
+    assertThat(getRadioCount(loaded, "picture_source_changes")).isEqualTo(sourceChangeCount);
+    assertThat(LoadedCluster.getStatus(loaded.cluster.getMachine(RADIO_ID)).picture().lagMillis())
+        .isLessThan(2_000);
   }
 
   @Test

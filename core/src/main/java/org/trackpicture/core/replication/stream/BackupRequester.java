@@ -2,6 +2,7 @@ package org.trackpicture.core.replication.stream;
 
 import static org.trackpicture.core.replication.stream.HandshakeMessage.getStreamId;
 
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -66,7 +67,8 @@ final class BackupRequester {
     if (links.isOverdueEitherWay(stream.sourceId)) {
       backupIds.stream()
           .filter(postId -> readyIds.contains(postId) && !links.isSilent(postId))
-          .findFirst()
+          // A backup that was lost earlier is no longer monitored.
+          .min(Comparator.comparing(postId -> !context.view().isReachable(postId)))
           .ifPresent(this::askOnce);
     } else {
       askedIds.clear();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.core.wire.Signed;
 
 /**
  * A message between a relay and the backups of its stream. A backup without a mirror first fetches
@@ -20,8 +21,10 @@ interface MirrorMessage extends StreamMessage {
    * Repeated by the relay until the backup attaches.
    *
    * @param startCount the number of records before {@code epoch}
+   * @param donorId negative if a backup without a mirror must wait
    */
-  record Invite(long epoch, int subscriberId, long startCount, int donorId, boolean isFirstBackup)
+  record Invite(
+      long epoch, int subscriberId, long startCount, @Signed int donorId, boolean isFirstBackup)
       implements MirrorMessage {}
 
   record Fetch(long epoch) implements MirrorMessage {}

@@ -71,6 +71,7 @@ final class Mirrors {
         other ->
             other.backupId == donation.backupId && getStreamId(other.start.epoch()) == streamId);
     donations.add(donation);
+    context.counters().incrementCounter("picture_mirrors_donated");
     links.sendMessage(donation.backupId, donation.start);
   }
 

@@ -14,6 +14,9 @@ final class RecordSender {
   /** The records that wait for a new mirror. This is 9 minutes of a radio. */
   private static final int MAX_WAITING_BYTES = 16 * 1024 * 1024;
 
+  /** A backup of the previous epoch attaches within this time, and can then be the donor. */
+  private static final long DONOR_WAIT_MILLIS = 2_000;
+
   final int peerId;
   final long epoch;
   final RecordHistory history;
@@ -21,6 +24,7 @@ final class RecordSender {
   private final StreamContext context;
   private final ClusterView view;
   private final long startCount;
+  private final long donorWaitEndMillis;
   private final List<MirrorSender> mirrors = new ArrayList<>();
   private int firstBackupId = SourceSelector.NONE;
 
@@ -31,6 +35,8 @@ final class RecordSender {
     this.epoch = epoch;
     this.history = history;
     startCount = history.getEnd().recordCount();
+    donorWaitEndMillis =
+        context.clock().getMonotonicMillis() + (startCount > 0 ? DONOR_WAIT_MILLIS : 0);
   }
 
   void sendRecord(byte[] record, Frame.@Nullable Cursor cursor) {
@@ -83,13 +89,10 @@ final class RecordSender {
     mirrors.removeIf(mirror -> !view.getRoster().isMember(mirror.backupId));
     for (MirrorSender mirror : mirrors) {
       if (mirror.takeDueInvitation(nowMillis)) {
-        mirror.donorId = canBackupDonate ? selectDonor(mirror) : view.getLocalPostId();
+        mirror.donorId = canBackupDonate ? selectDonor(mirror, nowMillis) : view.getLocalPostId();
         boolean isFirst = mirror.backupId == firstBackupId;
-        context
-            .links()
-            .sendMessage(
-                mirror.backupId,
-                new MirrorMessage.Invite(epoch, peerId, startCount, mirror.donorId, isFirst));
+        var invite = new MirrorMessage.Invite(epoch, peerId, startCount, mirror.donorId, isFirst);
+        context.links().sendMessage(mirror.backupId, invite);
       }
       mirror.sendDueRecords(filters);
     }
@@ -100,12 +103,12 @@ final class RecordSender {
   }
 
   /** The relay usually has the busiest uplink. */
-  private int selectDonor(MirrorSender invited) {
+  private int selectDonor(MirrorSender invited, long nowMillis) {
     return mirrors.stream()
         .filter(other -> other.isCurrent() && invited.donorId != view.getLocalPostId())
         .map(other -> other.backupId)
         .filter(backupId -> !context.links().isSuspected(backupId))
         .findFirst()
-        .orElse(view.getLocalPostId());
+        .orElse(nowMillis < donorWaitEndMillis ? SourceSelector.NONE : view.getLocalPostId());
   }
 }

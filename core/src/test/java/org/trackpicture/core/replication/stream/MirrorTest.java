@@ -85,17 +85,25 @@ class MirrorTest {
   void newBackupGetsTheCodecStateFromTheOtherBackup() {
     backup.isRunning = false;
     cluster.runFor(1_000);
-    cluster.posts.forEach(post -> post.senderIds.clear());
     cluster.runFor(10_000);
     List<Integer> backupIds = radio.dissemination.getRelaySelector().getBackupIds();
     FakePost next = cluster.getPost(backupIds.get(1 - backupIds.indexOf(secondBackup.id)));
-    assertThat(next.senderIds).contains(secondBackup.id);
+    assertThat(secondBackup.getCount("picture_mirrors_donated")).isEqualTo(1);
 
     relay.isRunning = false;
     secondBackup.isRunning = false;
 
     assertResumedWithoutSeeding(1);
     assertThat(radio.dissemination.getRelayId()).isEqualTo(next.id);
+  }
+
+  @Test
+  void newRelayLeavesTheCodecStateToTheSurvivingBackup() {
+    relay.isRunning = false;
+    cluster.runFor(10_000);
+
+    assertThat(secondBackup.getCount("picture_mirrors_donated")).isEqualTo(1);
+    assertThat(backup.getCount("picture_mirrors_donated")).isZero();
   }
 
   @Test
