@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -13,6 +14,7 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.lab.simulator.LoadedCluster.ResultCounts;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Clusters under load whose links are, or become, too slow for it. All times are simulated. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -73,29 +75,53 @@ class DegradedLinksTest {
   @Test
   void overloadedSlowLinkAcceptsOrRefusesNearlyEveryReport() {
     for (long seed = 1; seed <= 4; seed++) {
-      LoadedCluster loaded =
-          new LoadedCluster(
-              Collections.nCopies(4, LinkClass.LONG_SATELLITE),
-              Precision.STANDARD,
-              20_000,
-              10_000,
-              seed);
-      Machine degraded = loaded.cluster.getMachine(2);
-      degraded.setLinkClass(new LinkClass("slow", 256, 300, LinkClass.RADIO.lossProbability));
+      LoadedCluster loaded = startWithOverloadedSlowLink(seed);
       loaded.runForMillis(20_000);
       // The return of a home shard has its own results, for up to 5 s after its grant.
       List<Grant> grants = loaded.getGrants();
       loaded.runForMillis(5_000);
       loaded.runForMillis(loaded.getGrants().equals(grants) ? 0 : 5_000);
 
-      loaded.startWindow(5_000);
-      loaded.runForMillis(10_000);
-
-      ResultCounts results = loaded.getResultCounts(degraded);
-      assertThat(results.acceptedCount + results.overloadedCount)
-          .as("accepted or refused reports")
-          .isGreaterThan(results.getTotalCount() * 95 / 100);
+      assertNearlyAllAcceptedOrRefused(loaded, 10_000);
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "slow-link-results-unknown", message = "accepted or refused reports")
+  void overloadedSlowLinkAcceptsOrRefusesNearlyEveryReportWhileAHomeShardReturns() {
+    LoadedCluster loaded = startWithOverloadedSlowLink(1);
+    loaded.runForMillis(8_000);
+    BooleanSupplier hasReturned =
+        () -> loaded.getGrants().stream().anyMatch(grant -> grant.owner().postId() == 2);
+    assertThat(hasReturned.getAsBoolean()).isFalse();
+    assertThat(loaded.cluster.scheduler.runUntil(hasReturned, 100, 30_000)).isTrue();
+
+    assertNearlyAllAcceptedOrRefused(loaded, 5_000);
+  }
+
+  private static LoadedCluster startWithOverloadedSlowLink(long seed) {
+    LoadedCluster loaded =
+        new LoadedCluster(
+            Collections.nCopies(4, LinkClass.LONG_SATELLITE),
+            Precision.STANDARD,
+            20_000,
+            10_000,
+            seed);
+    loaded
+        .cluster
+        .getMachine(2)
+        .setLinkClass(new LinkClass("slow", 256, 300, LinkClass.RADIO.lossProbability));
+    return loaded;
+  }
+
+  private static void assertNearlyAllAcceptedOrRefused(LoadedCluster loaded, int durationMillis) {
+    loaded.startWindow(5_000);
+    loaded.runForMillis(durationMillis);
+
+    ResultCounts results = loaded.getResultCounts(loaded.cluster.getMachine(2));
+    assertThat(results.acceptedCount + results.overloadedCount)
+        .as("accepted or refused reports")
+        .isGreaterThan(results.getTotalCount() * 95 / 100);
   }
 
   /** Returns the results at the slow post, whose home shards return if its link can carry them. */
