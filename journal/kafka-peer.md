@@ -1,7 +1,7 @@
 # A fair Kafka to compare with
 
 The comparison is worth something only if Kafka is set up well. `kafka-benchmark/run` gives it the lab's links, load and
-faults. The results are in `journal/figures-before-0.4.0.md`; this file records how the settings were chosen.
+faults. [The manual](../docs/performance.md#apache-kafka) has the results; this file records how the settings were chosen.
 
 ## Tuning runs
 
@@ -34,9 +34,9 @@ satellite reader. "Controller" marks a run in which the killed broker was also t
 
 | For Kafka | For trackpicture |
 | --- | --- |
-| No encryption, no fsync, no label, domain or affiliation | An update is on two posts; Kafka's `acks=all` waits for three |
+| No encryption, no fsync, no label, domain or affiliation | With `standby_count = 1`, as in 0.1.0, an update is on two posts; Kafka's `acks=all` waits for three |
 | Two posts read; in trackpicture all five do | Takeover ends at the save; Kafka's at the producer's acknowledgement, up to 0.3 s later |
-| SIGKILL resets its connections at once | The radio's bits count per saved update, and about a quarter are compacted; Kafka's count per record delivered |
+| SIGKILL resets its connections at once | The radio's bits count per saved update, and about a sixth are compacted; Kafka's count per record delivered |
 | Its satellite reader holds no replica; trackpicture's figure is the worst post's, with its log traffic | |
 | It has caught up once it holds what the satellite reader held, not all that was saved | |
 
@@ -49,4 +49,18 @@ satellite reader. "Controller" marks a run in which the killed broker was also t
 - Seeds 2 and 3 ran while the machine's load was 90 to 170, and trackpicture had 24 and 7 false takeovers. In seed 3 its
   protocol threads stalled for up to 0.9 s. Kafka, with its 6 s session, had none. The price of a fast takeover is this
   sensitivity to a starved processor.
-- The published runs, seeds 11 to 13, replace those four. Each had an 8-core machine to itself, and no false takeover.
+- The runs of 0.1.0, seeds 11 to 13, replace those four. Each had an 8-core machine to itself, and no false takeover.
+
+## The runs of 0.4.0
+
+Kafka (`--kafka-only`) and trackpicture (`4fb5780e`) alternated on one idle 32-core machine, with Kafka's settings unchanged. Both now store each update on three posts.
+Neither had a false takeover, and trackpicture had no violation.
+
+| Seed | Kafka: satellite p50, p99, p99 before the kill, s | Failover, s | Records/s at the radio | trackpicture: satellite p50, p99, s | Radio p99, s | Takeover, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 82001 | 8.5, 27.0, 27.0 | 11.0 | 794 | 0.71, 1.19 | 4.50 | 1.89 |
+| 82002 | 7.6, 23.0, 11.1 | 10.2 | 868 | 0.70, 1.19 | 4.26 | 1.95 |
+| 82003 | 8.4, 39.0, 14.5 | 25.6, controller | 833 | 0.70, 1.14 | 4.39 | 1.93 |
+
+Two figures are worse than [in 0.1.0](figures-before-0.4.0.md#comparison-with-apache-kafka): the satellite p99 (1.10 to 1.14 s then) and the radio's p99 (3.6 to 3.9 s then).
+The radio's p99 is 5.1 to 5.2 s in the 30 s after its outage, and 3.0 to 3.4 s in the 30 s after the kill.

@@ -87,6 +87,35 @@ committing meanwhile, so the reports were delayed on their way to the owner; tha
 
 Without the track rules, which have moved to other packages, `core/ownership` is not smaller: 6,445 lines, against 6,208 in 0.3.0. With them it had 9,382.
 
+## One or two standbys on real processes
+
+Each scenario ran once with each `standby_count`, alternately, at `aa692d20`: 24 posts on 32 AMD EPYC cores, 60 s of warm-up, and all faults compressed into 120 s.
+The seeds are 81001 to 81005, in the order of the columns. Each cell has the figure with one standby, then that with two. The host withheld at most 0.2% of the processor time,
+except in `radio-brigade` (4% and 0.9%).
+
+| Figure | `brigade` | `field` | `double-loss` | `area-jamming` | `radio-brigade` |
+| --- | --- | --- | --- | --- | --- |
+| Fast submit-to-shown p50, ms | 723, 732 | 734, 746 | 771, 784 | 785, 803 | 1,323, 1,466 |
+| Its p99, s | 1.08, 1.14 | 1.47, 1.36 | 2.83, 2.12 | 2.97, 2.93 | 2.95, 6.55 |
+| Its p99 between healthy posts, s | 1.08, 1.14 | 1.47, 1.36 | 2.73, 2.09 | 4.11, 2.70 | 2.48, 4.36 |
+| Radio submit-to-shown p99, s | 1.79, 1.94 | 2.98, 3.73 | 16.4, 44.7 | 8.74, 8.75 | 11.5, 21.2 |
+| Takeover, s | 2.28, 1.91 | 2.14, 1.65 | | | |
+| Longest stall, s | 2.25, 1.89 | 3.38, 2.63 | 5.06, 3.85 | 18.5, 3.61 | 6.23, 8.79 |
+| Failed reports of healthy posts, % | 0.00003, 0 | 0.001, 0.0003 | 0.19, 0.09 | 0.56, 0.09 | 1.3, 1.6 |
+| Reports that one loss interrupts, % | 17, 25 | 32, 52 | 41, 65 | 41, 63 | |
+| Role moves | 10, 29 | 61, 120 | 210, 568 | 303, 628 | 170, 237 |
+| Mean use of the busiest fast uplink, % | 23, 28 | 49, 65 | 72, 74 | 56, 63 | 8, 10 |
+| CPU, cores | 0.59, 0.66 | 0.72, 0.83 | 1.06, 1.10 | 0.66, 0.66 | 0.35, 0.33 |
+| Resident memory, MiB | 525, 547 | 736, 726 | 836, 969 | 729, 806 | 437, 462 |
+| Violations, all stalls | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 7, 8 |
+
+Two standbys stay the default. With a fast majority they shorten the longest stall in every scenario, and only they meet the targets for failed reports in `double-loss` and `area-jamming`.
+They cost 9 to 18 ms at the median, up to 0.11 core, and two to three times the role moves. The radios' p99 is never better with them, and where radios are the majority, pairs have the
+lower latencies, except during the partition (p99 8.4 s against 2.8 s).
+
+One run per cell does not show the variance. `two:members` and `most:roles` choose by the placement, so the two settings lost different posts. That `double-loss` had no violation
+with pairs is no guarantee: a pair that loses both disks before it has a new member loses its updates.
+
 ## Planted bugs
 
 Eleven patches in `lab/planted-bugs` break one rule each, and seeds or `ReplicaGroupTest` find them. Two more were not found in 120 seeds, because a second
