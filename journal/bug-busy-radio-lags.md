@@ -15,7 +15,7 @@ rate](bug-delay-halves-radio-rate.md), the lag was 1.3 to 1.9 s with eight seeds
 to 3.5 s without these repairs. After later changes one seed has 2.2 s again, so the repairs do not restore every loss.
 Only fast posts send them: between radios they lengthened a takeover to 5.05 s in `DegradedLinksTest.twentyFourRadiosAloneCarryLoadAndTakeOver`.
 
-[Previews](radio-previews.md) now hide a single loss on the reference links, and that entry has the newest figures.
+[Previews](radio-previews.md) now hide a single loss on the reference links. After a fault, [overdue changes are deferred](radio-deferral.md), and that entry has the newest figures.
 
 **Still open.** A full link has no room for repairs, and drains the backlog of a relay's loss slowly. Lanes, and repairs that displace
 data, were built earlier and rejected (`experiments/radio-loss/`). `lag_ms` states the delay.

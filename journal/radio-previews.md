@@ -77,7 +77,7 @@ The next figures include the later codec.
 
 A sweep's longest wait is about 2.5 times an interruption, because the first pass also carries what arrives meanwhile. After a pause of 2 s and a takeover under `field`,
 holding by age lowers the longest lag from 5.25 to 4.37 s. It applies from an age of 3 s, and only if the link carries the lasting load. It is
-`experiments/hold-after-a-fault.patch`, because it came too late for the simulator tests to run with it.
+`experiments/hold-after-a-fault.patch` (base `aa692d20`), because it came too late for the simulator tests to run with it.
 
 `busyRadioLosesDatagrams` failed again with 2.19 s on one seed: repairs that were owed from the first load filled the link, so the rise of the delay lowered the rate. A limit on owed repairs
 alone gave 2.10 and 2.49 s on two of eight seeds. With a repair every 180 instead of 250 ms, and no reduction for a constant delay below 95% of a radio's rate, six seeds had 1.18 to 1.85 s.

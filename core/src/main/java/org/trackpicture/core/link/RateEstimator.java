@@ -3,6 +3,7 @@ package org.trackpicture.core.link;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.Network;
 
 /**
  * Estimates the rate of one direction of this post's access link. A queue that most peers see at
@@ -257,11 +258,13 @@ final class RateEstimator {
   }
 
   private void updateConstantDelay(Summary summary, long elapsedMillis) {
+    // An interval of only full datagrams has their transmission time as an extra delay.
+    int datagramMillis = Network.MAX_DATAGRAM_BYTES * Byte.SIZE / configuredKbps;
     if (!summary.hasQueue || summary.lossFraction > SEVERE_LOSS_FRACTION) {
       constantDelayMillis = 0;
     } else if (queueMillis == elapsedMillis
         || Math.abs(summary.meanDelayMillis - referenceDelayMillis)
-            > CONSTANT_DELAY_TOLERANCE_MILLIS) {
+            > CONSTANT_DELAY_TOLERANCE_MILLIS + datagramMillis) {
       referenceDelayMillis = summary.meanDelayMillis;
       constantDelayMillis = elapsedMillis;
     } else {
