@@ -25,15 +25,15 @@ Most of the rest are tuned thresholds of rate estimation, failure detection and 
 
 ## Size
 
-The aim of fewer than 48,741 lines is missed. Refactoring removed about 870 of the 58,068 at `aa692d20`. Each step left the output of
-`lab simulate --trace` identical for seeds 3, 7, 12 and 18, for seed 2 with `--liveness` and for seed 1 with `--federation`.
+The aim of fewer than 48,741 lines is missed. Refactoring removed about 870 of the 58,068 at `aa692d20`; with the other work since, `8af35e9a` has 58,004.
+Each step left the output of `lab simulate --trace` identical for seeds 3, 7, 12 and 18, for seed 2 with `--liveness` and for seed 1 with `--federation`.
 Some messages of `MalformedDataException` changed their words.
 
 | Change | Commit | Lines |
 | --- | --- | --- |
 | Shared copy, join and selection methods of the facts and the roster; records for classes without state | `95c55202` | 382 |
 | Named conditions in place of deeply nested statements | `dd8ee9fb` | 218 |
-| One range check for received numbers; repeated lookups | `53e31307`, `5b0ab75c` | 157 |
+| One range check for received numbers; repeated lookups | `53e31307`, `5b0ab75c`, `024a2a95` | 162 |
 | Picture messages numbered in their tables, without an enum | `09d34885` | 63 |
 | Default methods that only fake links use, moved to the tests; two more records | `e6694904` | 45 |
 
