@@ -124,3 +124,16 @@ Each test failed with its fix reverted.
 
 A second model reviewed `ecabff0`, which let `SharedStreamTest` wait 2.2 s instead of 1 s for subscribers to share again. The later join
 is intended, but the test then also passed without the comparison budget per subscriber. It now checks the joins of each round, up to 1.7 s.
+
+## New seeds before 0.4.0
+
+The tests' 300 seeds had passed for a long time. About 3,600 new seeds and 2,800 runs with merges, on successive builds, gave six failures.
+
+| Failure | Cause |
+| --- | --- |
+| A saved emergency was lost | The product: [two separations at once](merged-ids.md#what-failed) |
+| Cluster time stepped by an hour | The product: [successive wrong clocks](bug-old-clock-readings.md) |
+| A drop reversed a report | The invariant. The report was saved without its coarse position, so the track expired by the earlier one. |
+| A track was dropped without an accepted request | The invariant. A deferred drop took effect at the end of a later alert, as it would have in the order of their times. |
+| A radio stayed cut off | The simulated processor, after a pause during its backlog |
+| Three voters stayed `recovering` | The faults. A third voter was added while another lost its disk, and a quorum of empty disks waits for `admin restore`. |

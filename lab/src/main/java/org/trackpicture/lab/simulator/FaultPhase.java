@@ -197,7 +197,7 @@ final class FaultPhase {
       case WRONG_CLOCK -> stepClock(wrongClockMachine);
       case DRAIN ->
           applyFor(durationMillis, isActive -> administrator.setDraining(target, isActive));
-      case ROSTER_CHANGE -> administrator.changeRoster();
+      case ROSTER_CHANGE -> changeRoster();
     }
   }
 
@@ -232,6 +232,15 @@ final class FaultPhase {
 
   private void cutPower() {
     administrator.getLiveMachines().forEach(machine -> restartAfter(machine, random.nextInt(3000)));
+  }
+
+  /** A third voter's empty disk and another one would be a quorum, which waits for a restore. */
+  private void changeRoster() {
+    boolean addsThirdVoter = cluster.getRoster().getVoterCount() == 2;
+    if (!addsThirdVoter || !isDiskLost) {
+      isDiskLost |= addsThirdVoter;
+      administrator.changeRoster();
+    }
   }
 
   private void loseDisk(Machine target, int downtimeMillis) {
