@@ -127,7 +127,7 @@ is intended, but the test then also passed without the comparison budget per sub
 
 ## New seeds before 0.4.0
 
-The tests' 300 seeds had passed for a long time. About 3,600 new seeds and 2,800 runs with merges, on successive builds, gave six failures.
+The tests' 300 seeds had passed for a long time. About 4,400 new seeds and 2,800 runs with merges, on successive builds, gave seven failures.
 
 | Failure | Cause |
 | --- | --- |
@@ -135,5 +135,6 @@ The tests' 300 seeds had passed for a long time. About 3,600 new seeds and 2,800
 | Cluster time stepped by an hour | The product: [successive wrong clocks](bug-old-clock-readings.md) |
 | A drop reversed a report | The invariant. The report was saved without its coarse position, so the track expired by the earlier one. |
 | A track was dropped without an accepted request | The invariant. A deferred drop took effect at the end of a later alert, as it would have in the order of their times. |
+| A saved alert's version was a tombstone | The invariant. That copy's earlier receipt proved that an operator's drop had covered the alert. |
 | A radio stayed cut off | The simulated processor, after a pause during its backlog |
 | Three voters stayed `recovering` | The faults. A third voter was added while another lost its disk, and a quorum of empty disks waits for `admin restore`. |

@@ -27,6 +27,9 @@ final class SavedNeverLost implements Invariant {
    */
   private final Set<VersionKey> inexactVersions = new HashSet<>();
 
+  /** These can be tombstones, because a copy's earlier receipt can put its alert before a drop. */
+  private final Set<VersionKey> alertVersions = new HashSet<>();
+
   SavedNeverLost(SavedHistory history) {
     this.history = history;
   }
@@ -76,7 +79,8 @@ final class SavedNeverLost implements Invariant {
           report.trackId(),
           new SavedHistory.Entry(
               saved.version(), report.observation().time(), saved.epoch(), false));
-    } else if (request instanceof Request.Report) {
+    } else if (request instanceof Request.Report report) {
+      if (report.isAlert()) alertVersions.add(new VersionKey(report.trackId(), saved.version()));
       addInexactEntry(request.trackId(), saved);
     }
   }
@@ -94,7 +98,7 @@ final class SavedNeverLost implements Invariant {
             saved.version(),
             new SavedHistory.Entry(saved.version(), minTime, saved.epoch(), false));
     if (known == null) inexactVersions.add(new VersionKey(trackId, saved.version()));
-    else if (known.dropped())
+    else if (known.dropped() && !alertVersions.contains(new VersionKey(trackId, saved.version())))
       throw createViolation(trackId + " was saved as " + known + " and as " + saved);
   }
 
@@ -120,7 +124,8 @@ final class SavedNeverLost implements Invariant {
 
   private void addEntry(String trackId, SavedHistory.Entry entry) {
     NavigableMap<Long, SavedHistory.Entry> entries = history.getEntries(trackId);
-    if (!entry.dropped() && inexactVersions.remove(new VersionKey(trackId, entry.version())))
+    VersionKey key = new VersionKey(trackId, entry.version());
+    if ((!entry.dropped() || alertVersions.contains(key)) && inexactVersions.remove(key))
       entries.remove(entry.version());
     SavedHistory.Entry known = entries.putIfAbsent(entry.version(), entry);
     if (known != null) {
