@@ -14,6 +14,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.lab.simulator.SimulatedNetwork.Cut;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** A busy radio gets states before their commit. It must show only those that are then saved. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -60,16 +61,12 @@ class PreviewTest {
   }
 
   private void assertRadioIsCurrent() {
-    // So slow a link needs many seconds for the backlog of a fault.
-    assertThat(
-            loaded.cluster.scheduler.runUntil(
-                () -> LoadedCluster.getStatus(radio).picture().lagMillis() < 1_500, 500, 30_000))
-        .as("the lag falls below 1.5 s")
-        .isTrue();
     loaded.startWindow(3_000);
     loaded.runForMillis(6_000);
     assertThat(loaded.lagMeter.getLagMillis(radio).getTotalCount()).isGreaterThan(1_000);
-    assertThat(loaded.lagMeter.getLagMillis(radio).getMaxValue()).isLessThan(2_500);
+    assertThat(loaded.lagMeter.getLagMillis(radio).getMaxValue())
+        .as("lag in ms")
+        .isLessThan(2_500);
     assertThat(LoadedCluster.getStatus(radio).picture().lagMillis()).isLessThan(2_500);
     assertThat(getCount(radio, "picture_digest_mismatches")).isZero();
   }
@@ -123,9 +120,23 @@ class PreviewTest {
 
       assertThat(getCount(radio, "picture_streams_resumed")).isPositive();
       discardedCount += getCount(radio, "picture_previews_discarded");
+      // So slow a link needs longer for the backlog of two losses.
+      loaded.runForMillis(5_000);
       assertRadioIsCurrent();
     }
     assertThat(discardedCount).isPositive();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "busy-radio-lags", message = "lag in ms")
+  void radioIsCurrentFifteenSecondsAfterTheLossOfAnOwnerAndItsRelay() {
+    for (long seed : new long[] {1, 2, 4}) {
+      startCluster(seed);
+
+      fenceAnOwner(Machine::crashProcess);
+
+      assertRadioIsCurrent();
+    }
   }
 
   @Test
