@@ -18,4 +18,8 @@ that had been answered `saved`, with its time and at least its version. The buil
 **Answer.** No saved update was lost. The control shows that the check can fail: the checkpoint of the restart was empty on disk, and had
 replaced the earlier log. The posts set that state aside, served nothing, and asked for `admin restore`.
 
+**Repetition at `3d27b36f`.** The machines had two cores, and 25 writers saved about 85 reports a second. One of them used the outbox, whose entries one disk confirms.
+Two posts lost power together twice. All five did so twice, after which only four started at first, so that some shards resumed from two disks. None of 13,570 saved reports and 898 outbox entries
+was lost. The control again served nothing and asked for `admin restore`. The client is `record/power_loss_client.py` of [the patch](../experiments/promise-check.patch).
+
 **Not covered.** Torn writes inside a block, and disks that acknowledge a sync which they have not done.

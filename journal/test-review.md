@@ -78,6 +78,36 @@ Each commit was read, because a test that is added and then eased does not show 
 | `OvertakenReportsTest` lost two cases and an assertion. | Eased with [an undone fix](bug-delayed-report-reverts-identity.md), and restored as expected failures. |
 | `RequestOrderTest` and all others | They add cases, extract helpers, or remove the mark of a fixed bug. |
 
+### The last changes of 0.4.0
+
+These had had no review. Each was compared with its earlier form.
+
+| Change | Verdict |
+| --- | --- |
+| `PreviewTest` checks a backup with seeds 1, 2 and 4, of which one must discard a preview, in place of seed 2 (`04e22451`). | As strict. Every seed keeps the invariant, and at `89cc696d` each discards six shards. A backup that verifies nothing fails it, and so does a relay that discards nothing. |
+| `PreviewTest` waited up to 30 s for the lag to fall. | Eased, and restored. Three tests measure at their fixed time again. After the loss of an owner and the relay the lag is then 2.9 s, against 2.5 s. That is an expected failure, and the test of safety measures 5 s later. The original load no longer makes the radio busy. |
+| Its set-up waits for the first load (`06a77864`). | Justified; it still requires previews. That load ends after 27 to 33 s, where 19 s had sufficed. |
+| `SubmissionQueueTest` refuses after 2 s, not 1 s (`1da30ebe`). | It follows the product's constant exactly. The limits of 3.5 s and 4.8 s, on which the 5 s rest, are unchanged. |
+| `LogReplicationTest` counts four sent states in place of any forwarded entry, and loses the owner's delivery in place of a forwarder's (`0d219c53`). | The first is stricter. The second keeps its assertions, and follows the owner's new duty. |
+| `LogReplicationLoadTest` searches all pairs of posts for its cut (`121195fd`), and `OneWayRelayTest` shares a failure domain (`59cde545`). | Both restore a precondition, and keep their bounds. |
+| `RelayTest` expects two senders, and no entries from a radio standby (`0d219c53`). | Both are exact values of the new rule. |
+| Reproduction cases K3, N13, N19 and N43 | Justified. The first three only reach their unchanged check in the documented way, and the manual says that trace files are refused. |
+| Reproduction case N28 accepts a 503 within the 5 s. | Weaker than `api.md`, which promises 200. `security.md` documents that answer, and nothing is submitted. |
+
+These were reviewed as they landed.
+
+| Change | Verdict |
+| --- | --- |
+| The lab's checker dates an alias's drop up to 5 s earlier, and accepts an import that left during an outage (`fe017bb6`). | Justified. The first covers every drop of a run with merges, but only for a console that never held the track. The second also covered own tracks, and was narrowed (`4eb2b7bd`). |
+| `LaterRequestNeverReversed` lets a track expire by its held position (`80a09132`). | Justified. It is the documented rule, and alerts stay excluded. |
+| `OnlyAcceptedRequestsApplied` accepts a deferred drop (`a99fc72e`). | Justified. It needs a shown alert, a superseded drop and its mark in the tombstone. |
+| `WatchedTracksTest` and `SeedingTest` lose three posts, not two (`06a77864`). | They follow the second backup. The cases with two were restored beside them. |
+| `PlacementTest` counts mirrors in place of bytes (`06a77864`). | Exact on the distribution, but no test now bounds the bytes that a backup receives. |
+| `TakeoverTimeTest` bounds a radio's control bytes in place of all its bytes (`fda72eae`). | Justified. One phase of a brief vote exceeds the new bound, and would not exceed the old one. |
+| `DegradedLinksTest` moves its window past a home shard's return (`bf831ce8`). | Eased. That window is now an expected failure (`715f2c9e`). |
+| `OneWayRelayTest` passed at `c6f23dbc`, and is an expected failure again. | Its bound is unchanged, and the README lists it. |
+| `HeapSizerTest`, `StateHistoryTest`, `MirrorTest` and the texts of errors | They follow changed rules with exact values. |
+
 ### The independent checker of recorded requests
 
 A correction was to make it accept a `saved` withdrawal whose version is a tombstone. The rule is right:

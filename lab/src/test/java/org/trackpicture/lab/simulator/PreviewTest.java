@@ -64,9 +64,7 @@ class PreviewTest {
     loaded.startWindow(3_000);
     loaded.runForMillis(6_000);
     assertThat(loaded.lagMeter.getLagMillis(radio).getTotalCount()).isGreaterThan(1_000);
-    assertThat(loaded.lagMeter.getLagMillis(radio).getMaxValue())
-        .as("lag in ms")
-        .isLessThan(2_500);
+    assertThat(loaded.lagMeter.getLagMillis(radio).getMaxValue()).as("lag in ms").isLessThan(2_500);
     assertThat(LoadedCluster.getStatus(radio).picture().lagMillis()).isLessThan(2_500);
     assertThat(getCount(radio, "picture_digest_mismatches")).isZero();
   }
