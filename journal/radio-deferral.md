@@ -81,7 +81,7 @@ the return of its roles 0.1 to 0.3 s. A forwarded report needs 0.69 s to the rel
 retransmission. That is 1.65 s. Only repairs would remove the last part, and they need 12% of a link that has 5% to spare.
 
 With the other traffic of `field`, the benchmark gives `field-no-accuracy` a saved-to-shown p99 of **3.7 s** over 70 s, and 0.8 s for watched tracks. The end of its first load decides that: the
-p99 falls to 2.8 s by second 110. `brigade-radar` has 5.6 and 1.5 s. Neither was run at full size.
+p99 falls to 2.8 s by second 110. Over the whole 300 s of seed 11, it gives 2.5 and 1.0 s, and for `brigade-radar` 5.3 and 1.5 s. The benchmark's fault loses no relay, and neither scenario was run at full size.
 
 ## A rise of the delay halved a radio's spare capacity
 

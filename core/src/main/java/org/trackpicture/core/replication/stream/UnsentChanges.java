@@ -96,8 +96,8 @@ final class UnsentChanges {
   /** Compares the changes since the last call with the {@code linkByteCount} of that time. */
   void updateLoad(long linkByteCount) {
     double sample = changeCount * sweepEstimate.getBytesPerState() / linkByteCount;
-    // The pause of a takeover must not end the sweeps, because its burst follows.
-    load = Math.max(sample, (3 * Math.min(FULL_LOAD, load) + sample) / 4);
+    // A lasting load falls slowly, so that the pause of a takeover does not end the sweeps.
+    load = Math.max(sample, Math.min(lastingLoad, (3 * Math.min(FULL_LOAD, load) + sample) / 4));
     changeCount = 0;
     // New tracks raise the cost of all states until the codec has learned their periods.
     boolean isLoading = backlog.countQueuedEntries() > Backlog.MIN_LOADING_TRACK_COUNT;
