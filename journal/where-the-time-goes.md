@@ -132,7 +132,8 @@ was compared, the gateway ended with 66,558 tracks, and the other fast posts wit
 
 The logs of those runs showed [three causes](division-overload.md): a track history that restarted all the time, uneven uplinks, and snapshots that never ended.
 The simulator has no processor time and cannot hold 96 posts at this load. With those fixed, does `division` reach a steady state at 300,000 reports/s, and what
-does a post's processor time consist of in that state? All earlier profiles are of the first load.
+does a post's processor time consist of in that state? All earlier profiles are of the first load or of an overload. Does 400,000 end in refusals, and do the
+brigades of `corps-federated` keep their figures if each post has about three cores and not 1.5? `narrow-links` runs beside them, for the first time on real processes.
 
 ## `brigade` after the changes, at `a75084ef`
 
