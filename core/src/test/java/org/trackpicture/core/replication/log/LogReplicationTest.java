@@ -184,8 +184,9 @@ class LogReplicationTest {
   @Test
   void snapshotArrivesWhileTheEntriesOfItsSourceFillTheLink() {
     cluster.isolatedIds.add(follower.id);
+    cluster.saveReports("idle", 4_000);
     cluster.load = () -> cluster.saveReport("track");
-    cluster.runFor(30_000);
+    cluster.runFor(70_000);
     TrackState missed = cluster.saveReport("track");
     String busyId =
         IntStream.range(0, 100)
@@ -196,15 +197,19 @@ class LogReplicationTest {
     cluster.assignPair(cluster.getShardOf(busyId).shard, 1, 2);
     cluster.load =
         () -> {
-          IntStream.range(0, 50).forEach(index -> cluster.saveReport(busyId));
           // Other traffic takes 99% of the downlink.
           follower.downlinkFreeMillis =
               Math.max(follower.downlinkFreeMillis, (double) cluster.nowMillis)
                   + 0.99 * FakeCluster.TICK_MILLIS;
+          if (cluster.nowMillis % 100 < FakeCluster.TICK_MILLIS) {
+            IntStream.range(0, 300).forEach(index -> cluster.saveReport(busyId));
+          }
         };
+    follower.downlinkFreeMillis = cluster.nowMillis + 35.0;
     cluster.isolatedIds.clear();
 
-    cluster.runUntil(() -> follower.hasShown(missed), 10_000);
+    cluster.runUntil(() -> follower.dissemination.getWatermark(shard.shard) == shard.index, 20_000);
+    assertThat(follower.hasShown(missed)).isTrue();
     assertThat(follower.getCount("picture_snapshot_states_received")).isPositive();
   }
 
