@@ -365,7 +365,6 @@ final class OutboundStream {
       takesPreviews =
           view.isRadio(getPeerId())
               && unsent.isBusy(takesPreviews)
-              && unsent.hasLastingLoad()
               && unsent.getOldestMillis(false) > nowMillis - TimeBase.LAG_BOUND_MILLIS;
       lastMaintenanceMillis = nowMillis;
       sendDigest(nowMillis);

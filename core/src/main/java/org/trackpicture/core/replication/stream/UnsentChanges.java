@@ -112,11 +112,6 @@ final class UnsentChanges {
     return load > BUSY_LOAD * (wasBusy ? 1 : 1.1);
   }
 
-  /** Returns whether more than a burst, such as that of a takeover, explains the load. */
-  boolean hasLastingLoad() {
-    return lastingLoad > BUSY_LOAD * 3 / 4;
-  }
-
   /** Lets a sweep take the preview of {@code entry}. */
   void addPreview(ReplicaEntry entry, Priority priority, long nowMillis) {
     int slot = findSlot(entry);
