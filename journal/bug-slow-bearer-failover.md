@@ -25,7 +25,7 @@ its own, which the relay forwards back to their new owner. The stated lag of wat
 is 2.6 s old when the relay gets its next one, as after any standby's replacement, and the radio hop adds 0.22 s. One lost datagram in that moment adds 0.4 s, and other changes of timing moved a loss there.
 
 That trace also showed watched tracks waiting 0.5 s behind the takeover's burst in the queue of versions. `experiments/compact-a-burst-at-once.patch` sends them 0.4 s sooner. It does not change
-this test's figure, and the other simulator tests have not run with it. Such a burst also started previews, which raised the stated lag above 2 s, so those now need a lasting load.
+this test's figure, and the other simulator tests have not run with it. Such a burst also started previews, which raised the stated lag above 2 s. The load of a new stream [no longer keeps that burst](radio-deferral.md).
 
 ## Every satellite link fails
 
