@@ -50,6 +50,10 @@ public final class PlacementPlanner {
   private final Interval planInterval = new Interval();
   private final MoveSchedule schedule;
   private final Map<Integer, Capacity> capacitiesByPost = new HashMap<>();
+
+  /** The plans for {@code state}, with the health of some posts lowered. */
+  private final Map<List<Candidate>, Plan> plansByPosts = new HashMap<>();
+
   private int plannedRelayId = NO_POST;
   private boolean isPlannedAsRadio;
   private long relayChangedAtMillis;
@@ -155,15 +159,11 @@ public final class PlacementPlanner {
                     && !hasMissedHeartbeats(id))
         .forEach(groupIds::add);
     shards.set(shard, createDemand(demand.homeId(), groupIds, demand.updatesPerSecond(), true));
-    return PlacementPolicy.selectStandbys(
-        new ClusterState(
-            posts,
-            shards,
-            present.radiosAreQuorum(),
-            present.standbyCount(),
-            present.streamSubscriberIds()),
-        plan,
-        shard);
+    // All partners of an overdue post replace it at once, and would otherwise choose the same one.
+    Plan assumedPlan =
+        plansByPosts.computeIfAbsent(
+            posts, unused -> PlacementPolicy.computePlan(present.withPostsAndShards(posts, present.shards())));
+    return PlacementPolicy.selectStandbys(present.withPostsAndShards(posts, shards), assumedPlan, shard);
   }
 
   /** A post that is cut off together with a partner is suspected only after a longer timeout. */
@@ -197,6 +197,8 @@ public final class PlacementPlanner {
     }
     Plan previous = plan;
     plan = PlacementPolicy.computePlan(newState);
+    plansByPosts.clear();
+    plansByPosts.put(newState.posts(), plan);
     schedule.recordPlan(newState, plan, clock.getMonotonicMillis());
     if (!getOwnRanking(plan).stream()
         .findFirst()

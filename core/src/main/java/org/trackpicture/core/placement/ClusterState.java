@@ -16,6 +16,11 @@ public record ClusterState(
     boolean radiosAreQuorum,
     int standbyCount,
     Set<Integer> streamSubscriberIds) {
+  public ClusterState withPostsAndShards(List<Candidate> newPosts, List<ShardDemand> newShards) {
+    return new ClusterState(
+        newPosts, newShards, radiosAreQuorum, standbyCount, streamSubscriberIds);
+  }
+
   /** Returns whether {@code shard} has a home post with a site. */
   boolean hasHomeSite(ShardDemand shard) {
     return shard.homeId() != Plan.NO_POST && !posts.get(shard.homeId()).site().isEmpty();
