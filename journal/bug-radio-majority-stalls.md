@@ -120,7 +120,7 @@ because the mesh, five fast posts and the new stream each get a share. So it los
 
 ## With brief votes
 
-[Brief votes](vote-size.md) bring the partition's last grant to 2.7 s with seed 7. The return still takes up to 5.4 s with seed 2, and both tests remain expected failures. A returning fast post sends a radio nothing new for 3 s,
+[Brief votes](vote-size.md) bring the partition's last grant to 2.7 s with seed 7. `RadioBrigadeTest` passes with all its seeds. The return still takes up to 5.4 s with seed 2, and `RadioBrigadeReturnTest` remains an expected failure. A returning fast post sends a radio nothing new for 3 s,
 because its segments from the partition are unacknowledged. Those wait behind the radio's downlink, which gets the mesh and up to 23 kB/s from the fast posts in the first second, most of it repairs and headers.
 
 ## A takeover among 24 radios

@@ -51,7 +51,7 @@ complete each of those votes first. Most alerts of those 20 s still end `unknown
 ## With brief votes
 
 [Votes](vote-size.md) now take a fifth of those bytes. A profile also showed that each shard with a slow or impaired member searched a whole plan every 20 ms, which took
-two thirds of the simulated posts' processor time. A member now rates only the standbys of its shard. A post that hears no fast post defers to its fast partners for 1.5 s in place of 6.
+two thirds of the simulated posts' processor time. A member now rates only the standbys of its shard, against one cached plan for each set of doubtful posts. Without that plan, the partners of an overdue post chose the same standby. A post that hears no fast post defers to its fast partners for 1.5 s in place of 6.
 
 These are simulated runs of the last fault alone, with seed 1. They count the time to a shard's first saved report, which follows its grant by seconds.
 

@@ -162,8 +162,11 @@ public final class PlacementPlanner {
     // All partners of an overdue post replace it at once, and would otherwise choose the same one.
     Plan assumedPlan =
         plansByPosts.computeIfAbsent(
-            posts, unused -> PlacementPolicy.computePlan(present.withPostsAndShards(posts, present.shards())));
-    return PlacementPolicy.selectStandbys(present.withPostsAndShards(posts, shards), assumedPlan, shard);
+            posts,
+            unused ->
+                PlacementPolicy.computePlan(present.withPostsAndShards(posts, present.shards())));
+    return PlacementPolicy.selectStandbys(
+        present.withPostsAndShards(posts, shards), assumedPlan, shard);
   }
 
   /** A post that is cut off together with a partner is suspected only after a longer timeout. */

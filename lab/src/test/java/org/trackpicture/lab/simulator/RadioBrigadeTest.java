@@ -16,7 +16,6 @@ import org.trackpicture.lab.report.RunResult;
 import org.trackpicture.lab.scenario.Figure;
 import org.trackpicture.lab.scenario.Scenario;
 import org.trackpicture.lab.scenario.ScheduledFault;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** The partition of {@code radio-brigade} under its load, with the lab's checker. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -33,7 +32,6 @@ class RadioBrigadeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "radio-majority-stalls", message = "stall in ms")
   void radiosContinueInTimeWithoutTheFastPosts() throws IOException, InterruptedException {
     for (long seed = 7; seed <= 12; seed++) {
       assertThat(runPartition(seed).getFigure(Figure.SHARD_STALL_MAX_MS))
