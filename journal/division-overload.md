@@ -20,7 +20,7 @@ The 11 takeovers without a fault all removed one post, whose host withheld 63% o
 
 | Change | Its own gain |
 | --- | --- |
-| The history's queue holds three versions per track, and a large picture delays the next restart | No gap in `TrackArchiveTest`'s case. Processor time: see the tables |
+| The history's queue holds three versions per track, and a large picture delays the next restart | No gap in `TrackArchiveTest`'s case. On real posts 0.62 to 0.16 core, with one further picture's cost every two minutes |
 | An owner keeps 1.03 times the mean, and owners share a standby's spare rate | Worst post's p99 in the first load 3.4 to 1.5 s; busiest uplink still 97% |
 | Rates rise and fall equally fast, except in a pause | 1.5 to 1.3 s; busiest uplink 97 to 89% |
 | Snapshots and entries take turns, and a repeated fetch replaces the earlier ones | `LogReplicationTest` has the case |
@@ -44,6 +44,6 @@ Its near posts are also the relays. Their uplinks then have no room for their ow
 
 ## Not built
 
-- **Storing the logs' entries as the history.** It would remove the encoding, about 0.2 core at 200,000 updates a second. But a radio has no logs, a snapshot has no entries, and the history
+- **Storing the logs' entries as the history.** It would remove the encoding, 0.16 core at 200,000 updates a second. But a radio has no logs, a snapshot has no entries, and the history
   promises the time at which this post showed a version, so both paths would be needed.
 - **Differences without the codec.** About 10 bytes per update would not fit a brigade's day into the default 8 GiB.

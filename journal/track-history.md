@@ -19,7 +19,7 @@ Rejected by reasoning: writing one stream, and sorting it by track when its segm
 
 ## Limits
 
-The fan-out thread adds to a queue of 200,000 versions. If that is full, or a write fails, the segment ends and a gap begins. Before each
+The fan-out thread adds to a queue of three versions per track, and at least 200,000. If that is full, or a write fails, the segment ends and a gap begins. Before each
 write, the oldest files are deleted until the budget holds and 2 GiB are free. Retention counts recorded time and not the clock, so that one
 wrong step of cluster time cannot delete a day.
 
@@ -68,7 +68,7 @@ first states, and a fifth under `brigade` to sorting each chunk by id.
 | One track, median | 90 ms | 105 ms |
 | A picture, median and maximum | 1.1 s, 2.1 s | 1.2 s, 2.3 s |
 
-The changes were measured only together, and with the compact attributes of the same period. By extrapolation, `division` still needs about 0.25 core. Its
+The changes were measured only together, and with the compact attributes of the same period. `division` needs 0.16 core between the starts of its segments, [once the queue is large enough](division-overload.md). Its
 200,000 updates a second would fit 0.1 core only if the history omitted versions.
 
 ## The console

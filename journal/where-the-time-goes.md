@@ -135,6 +135,73 @@ The simulator has no processor time and cannot hold 96 posts at this load. With 
 does a post's processor time consist of in that state? All earlier profiles are of the first load or of an overload. Does 400,000 end in refusals, and do the
 brigades of `corps-federated` keep their figures if each post has about three cores and not 1.5? `narrow-links` runs beside them, for the first time on real processes.
 
+## `division` after those fixes
+
+Each satellite post had a virtual machine of 8 cores with its agent and its link emulator, and three radios shared one. Each column is one run of 100 s after a warm-up of 60 s, with seeds 41, 42 and 44.
+The first two ran `89cc696d`, with a profiler at every sixth post for 20 s, and their agents began up to 10 s late, which made the first load steeper. The third ran `8af35e9a`. Clocks agreed within 61 ms.
+The earlier runs had 6 cores and other hosts, so the difference is not the code's alone. All three **miss** their targets at the worst post.
+
+| Each cell: median / 90% / worst post | Floor | 200,000 reports/s | 300,000 | `division-400k` |
+| --- | --- | --- | --- | --- |
+| Submit to saved at a fast owner, p99, s | 0.3 | 0.98 / 1.17 / 1.63 | 1.16 / 1.27 / 1.51 | 1.38 / 1.66 / 1.91 |
+| The same, forwarded by a fast post | 0.6 | 1.47 / 1.60 / 1.84 | 1.79 / 1.87 / 2.74 | 2.05 / 2.20 / 2.55 |
+| Saved to shown at fast posts, p99, s | 0.3 | 0.85 / 1.38 / 17.8 | 1.15 / 8.6 / 69 | 3.9 / 11.0 / 92 |
+| Submit to shown at fast posts, p99, s | 0.9 | 1.84 / 2.12 / **18.3** | 2.24 / 9.1 / **70** | 6.4 / 11.7 / **93** |
+| The same, p50 at the median post, s | 0.6 | 0.99 | 1.15 | 1.40 |
+| Saved to shown at radios, watched tracks, p99, s | 0.475 | 1.63 / 3.6 / 18.5 | 1.85 / 9.4 / 22 | 5.2 / 18 / 63 |
+| The start: stated lag at 30 s | | 2.1 / 3.7 / 16 | 6.5 / 12 / 16 | 4.1 / 7.1 / 13 |
+| The steady state: stated lag at 100 s, before the kill | | 1.1 / 1.2 / 20 | 1.5 / 2.1 / 62 | 3.9 / 18 / 59 |
+| The same at 150 s | | 1.4 / 1.6 / 5.6 | 1.6 / 2.3 / 77 | 4.2 / 16 / 103 |
+| Fast posts, of 71, whose lag exceeded 6 s after the warm-up | | 3 | 10 | 50 |
+| Longest takeover, s; takeovers without a fault | | 2.27; 2 | 2.15; 0 | 2.94; 19 |
+| Violations; failed reports | | 0; 0.04% | 0; 0.53% | 8 stalls of up to 11.8 s; 2.7% |
+| Cores at the median post: all; protocol; track history | | 1.54; 0.62; 0.16 | 1.92; 0.69; 0.24 | 2.11; 0.73; |
+| Cores and resident MiB at the worst post | | 2.11; 2,174 | 2.64; 2,346 | 2.69; 2,346 |
+| The busiest uplink's mean use, % | | 82 | 84 | 98 |
+| Processor time that the host withheld, median; worst, % | | 8; 49 | 7; 42 | 8; 53 |
+
+**The typical post mostly waits for propagation and batches.** At 200,000 its p99 is twice the floor, and a slow post no longer delays it: 3.76 s became 1.84, and 7.4 s at 300,000 became 2.24.
+Its 1.54 cores are 0.62 for the protocol, 0.26 for the collector, 0.23 for fan-out, 0.16 for the history, 0.11 for HTTP and 0.09 for storage. The history now records without a gap at the
+median post. The protocol thread spends 44% on decoding and applying the logs, 14% on received datagrams and 12% on sending, and no method has over 5% of it. The target of 0.6 core is 2.6 times lower.
+
+**The last posts had slower machines.** At 200,000, the hosts of the three late posts withheld 29 to 49% of their time. At 300,000, eight of the ten late ones lost 19 to 42%. One that lost only 7% also had a full
+protocol thread: it decoded the load, applied two fifths of it after compaction, and gained 0.15 s per second. Applying runs on that one thread, and gets 15 ms of each iteration of about 30 ms. A machine
+with under half of the usual speed therefore cannot drain the first load's backlog. At 300,000 the worst post is **later than before** (45 s, in a run that was 40 s shorter), since its lag grew throughout.
+Applying shards in parallel, or a longer slice for a post without roles, was not built.
+
+**At 400,000 the links are full,** and owners refused only 2.4% of the reports. That kept the median post 4 s behind, but not the others, whose fetches add to their downlinks. All eight stalls were in shards of one
+owner, whose host withheld half of its time. Placement returned its home shards to it after their takeover, while it was 30 s behind.
+
+## `corps-federated` at `8af35e9a`
+
+240 posts on 80 machines of 8 cores, seed 45, 100 s after the warm-up, with every first gateway down for 20 s. One run, which **failed** with 24 stalls. Every final picture was right.
+
+| Best to worst brigade | Target | Measured |
+| --- | --- | --- |
+| Submit to shown at fast posts, p99 | 1.1 s | 1.31 to 1.55 s in five brigades, and 2.3 to 6.2 s in five |
+| The same at radios | 1.7 s | 1.77 to 14.9 s |
+| Takeover | 2 s | 1.87 to 2.17 s |
+| Submit to shown between clusters, p50; p99 | 3 s | 2.6 s; 8.1 s |
+| Gateway failover | 5 s | 6.6 s |
+
+The two brigades that shared machines which lost 44 to 63% of their processor time had 22 of the stalls. No other brigade's machines lost over 35%, and seven had no violation. Most stalls began in the first 30 s.
+The earlier run's 84 stalls also began in the first 20 s, while four fast posts and their agents filled each machine, or within 7 s of the kill.
+The federated figures are the worst post's of all brigades. A short run also weighs the failover more: three small simulated clusters that lost their gateways together had a failover of 4.2 s, and a p99 of 5.2 s over 40 s.
+
+## `narrow-links` at `89cc696d`
+
+Its first run on real processes: 24 posts on 6 machines of 8 cores, seed 43, 100 s after the warm-up, with about 11% of the processor time withheld. It had no violation, and the peak uplink of 84.7% meets the 85%.
+
+| Stage, ms | Floor, p50 / p99 | p50, median post | p99, median post | p99, worst post |
+| --- | --- | --- | --- | --- |
+| Submit to saved, at a fast owner | 288 / 319 | 397 | 1018 | 1145 |
+| Submit to saved, forwarded by a fast post | 344 / 886 | 529 | 1230 | 1414 |
+| Saved to shown, fast posts | 319 / 321 | 449 | 1124 | 1159 |
+| Submit to shown, fast posts | 612 / 1167 | 850 | 1688 | **1715** |
+| Submit to shown, radios | 455 / 1010 | 695 | 1544 | 1686 |
+
+That **misses** the 1,700 ms by 15. The tail is one retransmission, since posts of 2,000 kbit/s get no repairs. `division-field` was not run.
+
 ## `brigade` after the changes, at `a75084ef`
 
 Seed 73101, 120 s, three runs that alternated with the release on one machine. Its host withheld 8.7, 1.2 and 6.7% of the processor time. The cells are the worst post's,
