@@ -112,8 +112,9 @@ public final class Dissemination {
     Previews previews = new Previews(settings.getShardCount());
     streams =
         new CompactedStreams(
-            new StreamContext(
-                clock, counters, settings, links, view, sourceMonitor, replica, previews),
+            new StreamContext(clock, counters, settings, sourceMonitor, replica, previews),
+            links,
+            view,
             random);
     logs =
         new LogReplication(

@@ -13,6 +13,18 @@ public final class Hashes {
     return mixBits(hash);
   }
 
+  /** Returns the CRC-32C of {@code bytes}. */
+  public static long computeCrc32c(byte[] bytes) {
+    int crc = -1;
+    for (byte value : bytes) {
+      crc ^= value & 0xFF;
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        crc = (crc >>> 1) ^ (0x82F63B78 & -(crc & 1));
+      }
+    }
+    return Integer.toUnsignedLong(~crc);
+  }
+
   public static long combineHashes(long first, long second) {
     return mixBits(mixBits(first + 0x9E3779B97F4A7C15L) + second);
   }

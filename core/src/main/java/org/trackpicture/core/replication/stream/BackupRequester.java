@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.link.Links;
 
 /**
@@ -18,6 +19,7 @@ final class BackupRequester {
   private static final List<Integer> NO_BACKUPS = List.of(SourceSelector.NONE, SourceSelector.NONE);
 
   private final StreamContext context;
+  private final ClusterView view;
   private final Links links;
   private final Set<Integer> readyIds = new HashSet<>();
   private final Set<Integer> askedIds = new HashSet<>();
@@ -25,9 +27,10 @@ final class BackupRequester {
   private boolean isClosing;
   private List<Integer> namedIds = NO_BACKUPS;
 
-  BackupRequester(StreamContext context, InboundStream stream) {
+  BackupRequester(StreamContext context, Links links, ClusterView view, InboundStream stream) {
+    this.view = view;
     this.context = context;
-    links = context.links();
+    this.links = links;
     this.stream = stream;
   }
 
@@ -68,7 +71,7 @@ final class BackupRequester {
       backupIds.stream()
           .filter(postId -> readyIds.contains(postId) && !links.isSilent(postId))
           // A backup that was lost earlier is no longer monitored.
-          .min(Comparator.comparing(postId -> !context.view().isReachable(postId)))
+          .min(Comparator.comparing(postId -> !view.isReachable(postId)))
           .ifPresent(this::askOnce);
     } else {
       askedIds.clear();

@@ -3,6 +3,8 @@ package org.trackpicture.core.replication.stream;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.Previews;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
@@ -16,16 +18,19 @@ import org.trackpicture.core.track.TrackState;
  */
 public final class CompactedStreams implements Previews.Listener {
   private final StreamContext context;
+  private final ClusterView view;
   private final Publisher publisher;
   private final Subscriber subscriber;
   private final Mirrors mirrors;
   private final BurstDetector bursts;
 
-  public CompactedStreams(StreamContext context, RandomGenerator random) {
+  public CompactedStreams(
+      StreamContext context, Links links, ClusterView view, RandomGenerator random) {
+    this.view = view;
     this.context = context;
-    publisher = new Publisher(context);
-    subscriber = new Subscriber(context, random);
-    mirrors = new Mirrors(context, publisher);
+    publisher = new Publisher(context, links, view);
+    subscriber = new Subscriber(context, links, view, random);
+    mirrors = new Mirrors(context, links, view, publisher);
     bursts = new BurstDetector(context.settings().precision());
   }
 
@@ -100,7 +105,7 @@ public final class CompactedStreams implements Previews.Listener {
    */
   public void updateSubscriptions(boolean subscribes, long nowMillis) {
     mirrors.runDueTasks(nowMillis);
-    publisher.streams.removeIf(stream -> !context.view().getRoster().isMember(stream.getPeerId()));
+    publisher.streams.removeIf(stream -> !view.getRoster().isMember(stream.getPeerId()));
     subscriber.runDueTasks(subscribes, nowMillis);
   }
 

@@ -2,10 +2,12 @@ package org.trackpicture.core.replication.stream;
 
 import java.util.Map;
 import java.util.Objects;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.link.Links;
 
 /**
  * Fills one subscriber's link with frames: states, followed by the positions that they complete.
@@ -25,7 +27,8 @@ final class FrameSender {
   /** Limits the time that one stream's catch-up takes from a poll. */
   private static final int MAX_FRAMES_PER_POLL = 3;
 
-  private final StreamContext context;
+  private final ClusterView view;
+  private final Links links;
   private final RecordSender records;
   private final UnsentChanges unsent;
   private final ReleaseSender releases;
@@ -38,16 +41,19 @@ final class FrameSender {
 
   FrameSender(
       StreamContext context,
+      Links links,
+      ClusterView view,
       Map<Integer, Subscription> subscriptions,
       RecordSender records,
       UnsentChanges unsent,
       ReleaseSender releases) {
-    this.context = context;
+    this.view = view;
+    this.links = links;
     this.releases = releases;
     this.records = records;
     this.unsent = unsent;
-    wholeAnnouncer = new PositionAnnouncer(context, subscriptions, false);
-    watchedAnnouncer = new PositionAnnouncer(context, subscriptions, true);
+    wholeAnnouncer = new PositionAnnouncer(context, view, subscriptions, false);
+    watchedAnnouncer = new PositionAnnouncer(context, view, subscriptions, true);
     format = new FrameFormat(context.replica().getShardCount());
     sentStateCounter = context.counters().getCounter("picture_states_sent");
     sentByteCounter = context.counters().getCounter("picture_frame_bytes_sent");
@@ -72,13 +78,12 @@ final class FrameSender {
   }
 
   void sendDueFrames(boolean isRecovering, int subscriberCount, long nowMillis) {
-    boolean isRadioLink = context.view().hasRadioEnd(records.peerId);
+    boolean isRadioLink = view.hasRadioEnd(records.peerId);
     long intervalMillis =
         isRadioLink
-            ? BatchingPolicy.getRadioIntervalMillis(
-                !context.view().isRadio(context.view().getLocalPostId()))
+            ? BatchingPolicy.getRadioIntervalMillis(!view.isRadio(view.getLocalPostId()))
             : BatchingPolicy.getFastIntervalMillis(
-                context.links().getRoundTripMillis(records.peerId), subscriberCount);
+                links.getRoundTripMillis(records.peerId), subscriberCount);
     if (releases.sendReleaseIfDue(nowMillis)) {
       nextIdleFrameMillis = Math.min(nextIdleFrameMillis, nowMillis + intervalMillis / 2);
     }
@@ -88,8 +93,7 @@ final class FrameSender {
         break;
       }
       UnsentChanges.Batch batch =
-          unsent.takeDueBatch(
-              budgetBytes, intervalMillis, nowMillis, context.view().getClusterTimeMillis());
+          unsent.takeDueBatch(budgetBytes, intervalMillis, nowMillis, view.getClusterTimeMillis());
       if (batch == null && nowMillis < nextIdleFrameMillis) {
         break;
       }
@@ -104,9 +108,9 @@ final class FrameSender {
   /** States that wait here can still be superseded, so a radio's frame is encoded as it leaves. */
   private int getBudgetBytes(boolean isRadioLink) {
     if (isRadioLink) {
-      return context.links().getImmediateCapacityBytes(records.peerId) - FRAME_MARGIN_BYTES;
+      return links.getImmediateCapacityBytes(records.peerId) - FRAME_MARGIN_BYTES;
     }
-    int capacityBytes = context.links().getSendCapacityBytes(records.peerId, Channel.PICTURE);
+    int capacityBytes = links.getSendCapacityBytes(records.peerId, Channel.PICTURE);
     return capacityBytes <= 0
         ? 0
         : Math.max(Network.MAX_DATAGRAM_BYTES, Math.min(capacityBytes, MAX_FAST_FRAME_BYTES));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.channel.SourceMonitor;
@@ -33,6 +34,7 @@ final class InboundStream {
   State state;
 
   private final StreamContext context;
+  private final ClusterView view;
   private final Links links;
   private final Replica replica;
   private final RecordApplier applier;
@@ -44,19 +46,22 @@ final class InboundStream {
 
   InboundStream(
       StreamContext context,
+      Links links,
+      ClusterView view,
       int sourceId,
       long epoch,
       RecordHistory history,
       RecordApplier applier) {
+    this.view = view;
     this.context = context;
-    links = context.links();
+    this.links = links;
     replica = context.replica();
     this.sourceId = sourceId;
     this.epoch = epoch;
     this.history = history;
     this.applier = applier;
     state = State.OPENING;
-    inventories = new InventorySender(context, sourceId);
+    inventories = new InventorySender(context, links, view, sourceId);
     filters = new FilterSender(watch -> links.sendMessage(sourceId, watch));
   }
 
@@ -70,7 +75,8 @@ final class InboundStream {
       return null;
     }
     missing.forEach(this::applyMessage);
-    InboundStream next = new InboundStream(context, backupId, started.epoch(), history, applier);
+    InboundStream next =
+        new InboundStream(context, links, view, backupId, started.epoch(), history, applier);
     next.state = State.OPEN;
     next.lastRequestId = lastRequestId;
     List<Integer> unrequestedShards = applier.changeSource();

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
@@ -33,6 +34,7 @@ final class InventorySender {
   private static final int SUMMARY_COST_DIVISOR = 4;
 
   private final StreamContext context;
+  private final ClusterView view;
   private final Links links;
   private final int sourceId;
   private final Set<Integer> unofferedShards = new LinkedHashSet<>();
@@ -53,16 +55,17 @@ final class InventorySender {
   /** By shard, the states at the time of the subscription, until their summary is sent. */
   private final Map<Integer, List<TrackState>> statesAtWatermark = new HashMap<>();
 
-  InventorySender(StreamContext context, int sourceId) {
+  InventorySender(StreamContext context, Links links, ClusterView view, int sourceId) {
+    this.view = view;
     this.context = context;
-    links = context.links();
+    this.links = links;
     this.sourceId = sourceId;
   }
 
   /** {@code isAtWatermark} says that the replica has exactly the log's states at its watermark. */
   void addShard(int shard, boolean isAtWatermark) {
     removeShard(shard);
-    if (isAtWatermark && !context.view().isRadio(sourceId)) {
+    if (isAtWatermark && !view.isRadio(sourceId)) {
       statesAtWatermark.put(shard, context.replica().getShard(shard).getLiveStates());
     }
     unofferedShards.add(shard);
@@ -131,7 +134,7 @@ final class InventorySender {
 
   /** Radios that are cut off together try each other in turn, and soon hold the same states. */
   private boolean mayAgree(int shard) {
-    return context.view().isRadio(sourceId)
+    return view.isRadio(sourceId)
         && context.clock().getMonotonicMillis() - context.replica().getShard(shard).getAsOfMillis()
             >= SourceMonitor.SOURCE_TRIAL_MILLIS;
   }

@@ -26,8 +26,9 @@ final class MirrorSender {
   private long nextInvitationMillis = Long.MIN_VALUE;
   private List<TrackFilter> sentFilters = List.of();
 
-  MirrorSender(StreamContext context, long epoch, RecordHistory history, int backupId) {
-    links = context.links();
+  MirrorSender(
+      StreamContext context, Links links, long epoch, RecordHistory history, int backupId) {
+    this.links = links;
     this.epoch = epoch;
     this.history = history;
     this.backupId = backupId;

@@ -26,10 +26,10 @@ final class Mirrors {
   private final Map<Long, Mirror> mirrorsByStream = new LinkedHashMap<>();
   private final List<MirrorDonation> donations = new ArrayList<>();
 
-  Mirrors(StreamContext context, Publisher publisher) {
+  Mirrors(StreamContext context, Links links, ClusterView view, Publisher publisher) {
     this.context = context;
-    links = context.links();
-    view = context.view();
+    this.links = links;
+    this.view = view;
     this.publisher = publisher;
   }
 

@@ -64,18 +64,23 @@ final class OutboundStream {
   /** A restarted subscriber needs the changes up to this time before it shows anything. */
   private long confirmationEndMillis = Long.MIN_VALUE;
 
-  OutboundStream(StreamContext context, RecordSender records, TrackEncoder encoder) {
+  OutboundStream(
+      StreamContext context,
+      Links links,
+      ClusterView view,
+      RecordSender records,
+      TrackEncoder encoder) {
     this.context = context;
-    links = context.links();
-    view = context.view();
+    this.links = links;
+    this.view = view;
     replica = context.replica();
     this.records = records;
     this.encoder = encoder;
     subscriptionsByShard = new Subscription[replica.getShardCount()];
-    releases = new ReleaseSender(context, records.peerId);
+    releases = new ReleaseSender(context, links, records.peerId);
     unsent = new UnsentChanges(encoder, this::findServedSubscription, this::takePreview);
     scanner = new ShardScanner(replica, encoder, unsent, filters);
-    frames = new FrameSender(context, subscriptions, records, unsent, releases);
+    frames = new FrameSender(context, links, view, subscriptions, records, unsent, releases);
     lastMaintenanceMillis = context.clock().getMonotonicMillis();
   }
 

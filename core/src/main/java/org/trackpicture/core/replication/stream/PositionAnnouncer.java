@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
@@ -36,6 +37,7 @@ final class PositionAnnouncer {
       ShardPosition position, boolean isCurrent, boolean hasOmittedTombstones) {}
 
   private final StreamContext context;
+  private final ClusterView view;
   private final Map<Integer, Subscription> subscriptions;
   private final boolean isWatchedOnly;
   private final ArrayDeque<Snapshot> snapshots = new ArrayDeque<>();
@@ -44,7 +46,11 @@ final class PositionAnnouncer {
   private long asOfClusterMillis;
 
   PositionAnnouncer(
-      StreamContext context, Map<Integer, Subscription> subscriptions, boolean isWatchedOnly) {
+      StreamContext context,
+      ClusterView view,
+      Map<Integer, Subscription> subscriptions,
+      boolean isWatchedOnly) {
+    this.view = view;
     this.context = context;
     this.subscriptions = subscriptions;
     this.isWatchedOnly = isWatchedOnly;
@@ -152,8 +158,7 @@ final class PositionAnnouncer {
             position.watermark(),
             position.versionFloor(),
             isCurrent,
-            position.asOfMillis()
-                + AsOfTimes.getClusterOffsetMillis(context.view(), context.clock()),
+            position.asOfMillis() + AsOfTimes.getClusterOffsetMillis(view, context.clock()),
             collectedIndexBound));
   }
 
@@ -181,6 +186,6 @@ final class PositionAnnouncer {
     asOfClusterMillis =
         Math.min(
             missingCount == 0 ? Long.MAX_VALUE : asOfClusterMillis,
-            asOfMillis + AsOfTimes.getClusterOffsetMillis(context.view(), context.clock()));
+            asOfMillis + AsOfTimes.getClusterOffsetMillis(view, context.clock()));
   }
 }

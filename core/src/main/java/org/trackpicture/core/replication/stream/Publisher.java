@@ -4,17 +4,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.link.BatchingPolicy;
+import org.trackpicture.core.link.Links;
 
 /** Serves the replica to subscribers. */
 final class Publisher {
   final List<OutboundStream> streams = new ArrayList<>();
 
   private final StreamContext context;
+  private final ClusterView view;
+  private final Links links;
   private int nextStreamIndex;
 
-  Publisher(StreamContext context) {
+  Publisher(StreamContext context, Links links, ClusterView view) {
+    this.view = view;
+    this.links = links;
     this.context = context;
   }
 
@@ -32,7 +38,7 @@ final class Publisher {
     OutboundStream stream = findStream(other -> other.getPeerId() == peerId);
     if (stream != null && request instanceof HandshakeMessage.Close) {
       streams.remove(stream);
-      context.links().sendMessage(peerId, new HandshakeMessage.Closed(stream.records.epoch));
+      links.sendMessage(peerId, new HandshakeMessage.Closed(stream.records.epoch));
     } else if (stream != null) {
       stream.onRequest(request);
     }
@@ -45,9 +51,9 @@ final class Publisher {
       List<byte[]> lastRecords,
       TrackEncoder encoder) {
     var started = new HandshakeMessage.Started(epoch, history.getEnd(), lastRecords);
-    context.links().sendMessage(peerId, started);
-    RecordSender records = new RecordSender(context, peerId, epoch, history);
-    OutboundStream stream = new OutboundStream(context, records, encoder);
+    links.sendMessage(peerId, started);
+    RecordSender records = new RecordSender(context, links, view, peerId, epoch, history);
+    OutboundStream stream = new OutboundStream(context, links, view, records, encoder);
     streams.add(stream);
     return stream;
   }

@@ -2,7 +2,6 @@ package org.trackpicture.core.replication.stream;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.Hashes;
 
@@ -19,9 +18,8 @@ final class RecordHistory {
     static final Position START = new Position(0, 0);
 
     Position addRecord(byte[] record) {
-      CRC32C checksum = new CRC32C();
-      checksum.update(record);
-      return new Position(recordCount + 1, Hashes.combineHashes(digest, checksum.getValue()));
+      return new Position(
+          recordCount + 1, Hashes.combineHashes(digest, Hashes.computeCrc32c(record)));
     }
   }
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 
@@ -22,15 +23,23 @@ final class RecordSender {
   final RecordHistory history;
 
   private final StreamContext context;
+  private final Links links;
   private final ClusterView view;
   private final long startCount;
   private final long donorWaitEndMillis;
   private final List<MirrorSender> mirrors = new ArrayList<>();
   private int firstBackupId = SourceSelector.NONE;
 
-  RecordSender(StreamContext context, int peerId, long epoch, RecordHistory history) {
+  RecordSender(
+      StreamContext context,
+      Links links,
+      ClusterView view,
+      int peerId,
+      long epoch,
+      RecordHistory history) {
+    this.links = links;
     this.context = context;
-    view = context.view();
+    this.view = view;
     this.peerId = peerId;
     this.epoch = epoch;
     this.history = history;
@@ -40,7 +49,7 @@ final class RecordSender {
   }
 
   void sendRecord(byte[] record, Frame.@Nullable Cursor cursor) {
-    context.links().sendMessage(peerId, Channel.PICTURE, record);
+    links.sendMessage(peerId, Channel.PICTURE, record);
     history.addRecord(new StreamRecord(record, cursor, null));
   }
 
@@ -52,7 +61,7 @@ final class RecordSender {
       history.removeOldRecords(0);
       return;
     }
-    context.links().sendMessage(peerId, Channel.PICTURE, record);
+    links.sendMessage(peerId, Channel.PICTURE, record);
     byte[] encodedStates = new TrackEncoder(context.settings().precision()).encodeFrame(states);
     history.addRecord(
         new StreamRecord(
@@ -67,7 +76,7 @@ final class RecordSender {
       if (view.getRoster().isMember(backupId)
           && backupId != view.getLocalPostId()
           && findMirror(backupId) == null) {
-        mirrors.add(new MirrorSender(context, epoch, history, backupId));
+        mirrors.add(new MirrorSender(context, links, epoch, history, backupId));
       }
     }
   }
@@ -92,7 +101,7 @@ final class RecordSender {
         mirror.donorId = canBackupDonate ? selectDonor(mirror, nowMillis) : view.getLocalPostId();
         boolean isFirst = mirror.backupId == firstBackupId;
         var invite = new MirrorMessage.Invite(epoch, peerId, startCount, mirror.donorId, isFirst);
-        context.links().sendMessage(mirror.backupId, invite);
+        links.sendMessage(mirror.backupId, invite);
       }
       mirror.sendDueRecords(filters);
     }
@@ -107,7 +116,7 @@ final class RecordSender {
     return mirrors.stream()
         .filter(other -> other.isCurrent() && invited.donorId != view.getLocalPostId())
         .map(other -> other.backupId)
-        .filter(backupId -> !context.links().isSuspected(backupId))
+        .filter(backupId -> !links.isSuspected(backupId))
         .findFirst()
         .orElse(nowMillis < donorWaitEndMillis ? SourceSelector.NONE : view.getLocalPostId());
   }

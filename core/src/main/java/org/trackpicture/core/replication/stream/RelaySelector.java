@@ -67,10 +67,10 @@ public final class RelaySelector {
   /** Since when a post that could replace a missing, unusable or silent relay has existed, or 0. */
   private long replaceableSinceMillis;
 
-  RelaySelector(StreamContext context, IntPredicate hasMirror) {
+  RelaySelector(StreamContext context, Links links, ClusterView view, IntPredicate hasMirror) {
     this.context = context;
-    links = context.links();
-    view = context.view();
+    this.links = links;
+    this.view = view;
     this.hasMirror = hasMirror;
     startMillis = context.clock().getMonotonicMillis();
   }

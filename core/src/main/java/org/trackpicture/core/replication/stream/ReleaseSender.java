@@ -9,6 +9,7 @@ import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.Previews;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
@@ -27,6 +28,7 @@ final class ReleaseSender {
   private static final int MILLIS_PER_LATE_SHARD = 2;
 
   private final StreamContext context;
+  private final Links links;
   private final Replica replica;
   private final int peerId;
 
@@ -51,7 +53,8 @@ final class ReleaseSender {
 
   private long nextSendMillis;
 
-  ReleaseSender(StreamContext context, int peerId) {
+  ReleaseSender(StreamContext context, Links links, int peerId) {
+    this.links = links;
     this.context = context;
     replica = context.replica();
     this.peerId = peerId;
@@ -118,7 +121,7 @@ final class ReleaseSender {
   private void discardShard(int shard) {
     if (!discardedShards.get(shard)) {
       discardedShards.set(shard);
-      context.links().sendMessage(peerId, new StreamMessage.Resubscribe(shard));
+      links.sendMessage(peerId, new StreamMessage.Resubscribe(shard));
     }
   }
 
@@ -147,7 +150,7 @@ final class ReleaseSender {
     if (isNew || nowMillis >= repetitionMillis) {
       lastRelease = release;
       repetitionMillis = nowMillis + TimeBase.HEARTBEAT_MILLIS;
-      context.links().sendUnorderedMessage(peerId, release);
+      links.sendUnorderedMessage(peerId, release);
     }
     return isNew;
   }

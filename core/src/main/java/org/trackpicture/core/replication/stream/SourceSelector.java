@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
 
@@ -28,6 +29,7 @@ final class SourceSelector {
   private static final long PATH_FAILURE_MILLIS = 500;
 
   private final StreamContext context;
+  private final Links links;
   private final ClusterView view;
   private final Replica replica;
   private final int firstCandidateOffset;
@@ -42,9 +44,10 @@ final class SourceSelector {
   /** Per shard, the preferred source that was found silent, or {@link #NONE}. */
   private final int[] silentSourceIds;
 
-  SourceSelector(StreamContext context, RandomGenerator random) {
+  SourceSelector(StreamContext context, Links links, ClusterView view, RandomGenerator random) {
+    this.links = links;
     this.context = context;
-    view = context.view();
+    this.view = view;
     replica = context.replica();
     firstCandidateOffset = random.nextInt(1 << 16);
     unusableSinceMillis = new long[replica.getShardCount()];
@@ -106,15 +109,14 @@ final class SourceSelector {
 
   /** Leaves the owner's beacon time to arrive, also if its timeout is longer than this post's. */
   private long getPathFailureMillis(int sourceId) {
-    long beaconMillis = context.links().getRoundTripMillis(sourceId) * 3 / 2;
+    long beaconMillis = links.getRoundTripMillis(sourceId) * 3 / 2;
     return Math.min(STANDBY_REPLACEMENT_MILLIS, Math.max(PATH_FAILURE_MILLIS, beaconMillis));
   }
 
   /** A peer that is no longer monitored is not suspected, so a silent one must be heard again. */
   private boolean isUsable(int shard, int peerId) {
     boolean isSilent =
-        context.links().isSuspected(peerId)
-            || (silentSourceIds[shard] == peerId && !context.links().isHeard(peerId));
+        links.isSuspected(peerId) || (silentSourceIds[shard] == peerId && !links.isHeard(peerId));
     silentSourceIds[shard] = isSilent ? peerId : NONE;
     return !isSilent;
   }
@@ -151,6 +153,6 @@ final class SourceSelector {
     return postId != view.getLocalPostId()
         && view.getRoster().isMember(postId)
         && view.isReachable(postId)
-        && !context.links().isSuspected(postId);
+        && !links.isSuspected(postId);
   }
 }

@@ -1,10 +1,8 @@
 package org.trackpicture.core.replication.stream;
 
 import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
-import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.Previews;
 import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
@@ -14,8 +12,6 @@ public record StreamContext(
     Clock clock,
     Counters counters,
     ClusterSettings settings,
-    Links links,
-    ClusterView view,
     SourceMonitor sourceMonitor,
     Replica replica,
     Previews previews) {}

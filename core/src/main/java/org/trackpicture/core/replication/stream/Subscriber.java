@@ -47,13 +47,13 @@ final class Subscriber {
   private boolean isApplyingMessage;
   private long rateSettledMillis = Long.MIN_VALUE;
 
-  Subscriber(StreamContext context, RandomGenerator random) {
+  Subscriber(StreamContext context, Links links, ClusterView view, RandomGenerator random) {
     this.context = context;
-    links = context.links();
-    view = context.view();
+    this.links = links;
+    this.view = view;
     this.random = random;
-    relaySelector = new RelaySelector(context, this::isMirroredAt);
-    sourceSelector = new SourceSelector(context, random);
+    relaySelector = new RelaySelector(context, links, view, this::isMirroredAt);
+    sourceSelector = new SourceSelector(context, links, view, random);
     sourceIds = new int[context.replica().getShardCount()];
     Arrays.fill(sourceIds, NONE);
   }
@@ -245,7 +245,7 @@ final class Subscriber {
       return;
     }
     if (backup == null) {
-      backup = new BackupRequester(context, stream);
+      backup = new BackupRequester(context, links, view, stream);
     }
     backup.runDueTasks(relaySelector.getBackupIds(), relaySelector.isLeavingRelay());
   }
@@ -256,6 +256,8 @@ final class Subscriber {
     addStream(
         new InboundStream(
             context,
+            links,
+            view,
             peerId,
             epoch,
             new RecordHistory(RecordHistory.Position.START),
