@@ -64,3 +64,8 @@ has the warm-up.
 `cold-start`, nor in three runs of four posts in which one had a twentieth of a core; the slowest result took 4.8 s. A collection under such a quota can still
 outlast the deadline. `cold-start` [now passes](cold-start.md#the-warm-up-must-finish), but posts without a warm-up still stall, so the issue stays open. Both simulator tests still fail, because the simulated host has neither the server's
 input queue nor its timer.
+
+**A slow post regains its home shards.** In [`division-400k`](where-the-time-goes.md), an owner with half of its processor time lost its shards, got its home shards back 12 s later while it was
+30 s behind, and stalled them again for up to 7.8 s. Placement gives no role to a post that announces a lag, but it ignores all lags once most fast posts announce one, because the cause is then
+probably at their sources. The median post's lag was 3.6 to 6.8 s around that time, and a lag is announced from 4 s, so that is the probable cause. The rule should compare a post's lag with the median one.
+`LaggingHomePostTest` has the case as an expected failure. It scripts the announcements, because decoding takes no time in the simulator.

@@ -28,7 +28,7 @@ public final class ScriptedPost {
 
   public final ManualClock clock = new ManualClock();
   public final ScriptedLinks links = new ScriptedLinks(clock);
-  public final GrantTable grants = new GrantTable(1);
+  public final GrantTable grants;
   public final Counters counters = new Counters();
   public final ClusterSettings settings;
   public final SplittableRandom random;
@@ -43,9 +43,12 @@ public final class ScriptedPost {
   }
 
   public ScriptedPost(int postId, int standbyCount) {
-    settings =
-        new ClusterSettings(
-            Precision.STANDARD, new ShardMap(List.of(), 1, 1), 1_800_000, 1_000, standbyCount);
+    this(postId, standbyCount, new ShardMap(List.of(), 1, 1));
+  }
+
+  ScriptedPost(int postId, int standbyCount, ShardMap shardMap) {
+    settings = new ClusterSettings(Precision.STANDARD, shardMap, 1_800_000, 1_000, standbyCount);
+    grants = new GrantTable(shardMap.getShardCount());
     random = new SplittableRandom(postId);
     List<RosterPost> posts =
         IntStream.range(0, POST_COUNT)
