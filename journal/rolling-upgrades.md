@@ -11,8 +11,8 @@ hand-written `writeTo` methods without lengths or tags, and a handshake that acc
 | CBOR with Jackson | Not built. Field names are the tags, which a radio cannot afford. |
 | The wire format of Protocol Buffers, with the schema taken from the Java record | Chosen. A message needs no encoding code. `RecordCodec` first wrote through the library's coded streams, and [now does not](write-path.md#formats). |
 
-A field's number is its component's position, so a released record may only grow at its end. No test enforces that yet: it
-needs the list of components at the release, which can still change. Defaults are not written. A decided value with a new, unset
+A field's number is its component's position, so a released record may only grow at its end. `RecordFormatTest` compares each encoded
+record, enumeration and union with their list at the release. Defaults are not written. A decided value with a new, unset
 field therefore has the same bytes in both builds, which the digests of decisions depend on. A build does not retain a field that it
 does not know, so a new field of a decided value may be set only after `finalize-upgrade`. Lists are packed without a tag per
 element, and sorted numbers keep their Rice codes.

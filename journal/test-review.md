@@ -85,7 +85,7 @@ These had had no review. Each was compared with its earlier form.
 | Change | Verdict |
 | --- | --- |
 | `PreviewTest` checks a backup with seeds 1, 2 and 4, of which one must discard a preview, in place of seed 2 (`04e22451`). | As strict. Every seed keeps the invariant, and at `89cc696d` each discards six shards. A backup that verifies nothing fails it, and so does a relay that discards nothing. |
-| `PreviewTest` waited up to 30 s for the lag to fall. | Eased, and restored. Three tests measure at their fixed time again. After the loss of an owner and the relay the lag is then 2.9 s, against 2.5 s. That is an expected failure, and the test of safety measures 5 s later. The original load no longer makes the radio busy. |
+| `PreviewTest` waited up to 30 s for the lag to fall. | Eased, and restored. Three tests measure at their fixed time again. After the loss of an owner and the relay the lag is then 2.9 s, against 2.5 s. That was an expected failure until the radios' later changes, and the test of safety measures 5 s later. The original load no longer makes the radio busy. |
 | Its set-up waits for the first load (`06a77864`). | Justified; it still requires previews. That load ends after 27 to 33 s, where 19 s had sufficed. |
 | `SubmissionQueueTest` refuses after 2 s, not 1 s (`1da30ebe`). | It follows the product's constant exactly. The limits of 3.5 s and 4.8 s, on which the 5 s rest, are unchanged. |
 | `LogReplicationTest` counts four sent states in place of any forwarded entry, and loses the owner's delivery in place of a forwarder's (`0d219c53`). | The first is stricter. The second keeps its assertions, and follows the owner's new duty. |

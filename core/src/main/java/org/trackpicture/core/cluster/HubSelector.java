@@ -10,12 +10,7 @@ import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.Links;
 
 /** Chooses the peers that a radio monitors: its hubs, and the candidates that could become one. */
-record HubSelector(
-    Clock clock,
-    Links links,
-    LocalPost localPost,
-    Announcements announcements,
-    Reachability reachability) {
+final class HubSelector {
   /** Heartbeats to twice this many silent peers take 14% of a 256 kbit/s uplink. */
   private static final int GROUP_SIZE = 12;
 
@@ -23,6 +18,25 @@ record HubSelector(
 
   /** Four frames of a relay. */
   private static final long MAX_RELAY_SILENCE_MILLIS = 450;
+
+  private final Clock clock;
+  private final Links links;
+  private final LocalPost localPost;
+  private final Announcements announcements;
+  private final Reachability reachability;
+
+  HubSelector(
+      Clock clock,
+      Links links,
+      LocalPost localPost,
+      Announcements announcements,
+      Reachability reachability) {
+    this.clock = clock;
+    this.links = links;
+    this.localPost = localPost;
+    this.announcements = announcements;
+    this.reachability = reachability;
+  }
 
   /**
    * Returns the peers to monitor. While a fast hub tells which posts are alive, one candidate is

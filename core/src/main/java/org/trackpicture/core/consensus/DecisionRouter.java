@@ -11,7 +11,16 @@ import org.trackpicture.core.messaging.Messenger;
  * size of the roster. A radio gets them from its relay, or else from a hub or the proposer. The
  * {@link Learner}'s digests recover whatever a failure on the way drops.
  */
-record DecisionRouter(Messenger messenger, LocalPost localPost, Membership membership) {
+final class DecisionRouter {
+  private final Messenger messenger;
+  private final LocalPost localPost;
+  private final Membership membership;
+
+  DecisionRouter(Messenger messenger, LocalPost localPost, Membership membership) {
+    this.messenger = messenger;
+    this.localPost = localPost;
+    this.membership = membership;
+  }
 
   /** Announces a {@code decision} that this post's proposal has reached after {@code previous}. */
   void broadcastDecision(Decree decision, @Nullable Decree previous) {

@@ -9,12 +9,20 @@ import org.trackpicture.core.link.Links;
  * time and traffic: a lost post has many proposers, and each would cost every radio several
  * datagrams per phase.
  */
-record VoterSelector(Links links, Membership membership) {
+final class VoterSelector {
   /** Selected voters beyond a quorum, which cover losses that are not yet detected. */
   private static final int SPARE_VOTER_COUNT = 2;
 
   /** A voter whose round trip exceeds the median by more than this would delay the quorum. */
   private static final long ROUND_TRIP_TOLERANCE_MILLIS = 150;
+
+  private final Links links;
+  private final Membership membership;
+
+  VoterSelector(Links links, Membership membership) {
+    this.links = links;
+    this.membership = membership;
+  }
 
   /** Returns a filter of post ids that omits other radios if the fast voters suffice. */
   IntPredicate selectFirstVoters() {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.lab.simulator.SimulatedNetwork.Cut;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** A busy radio gets states before their commit. It must show only those that are then saved. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -126,7 +125,6 @@ class PreviewTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "busy-radio-lags", message = "lag in ms")
   void radioIsCurrentFifteenSecondsAfterTheLossOfAnOwnerAndItsRelay() {
     for (long seed : new long[] {1, 2, 4}) {
       startCluster(seed);
