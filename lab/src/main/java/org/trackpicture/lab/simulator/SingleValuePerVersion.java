@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.Drop;
 import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.TrackFacts;
@@ -94,7 +95,7 @@ final class SingleValuePerVersion implements Invariant {
     TrackFacts stated = RequestFacts.createFacts(request, settings);
     TrackFacts joined = carried.joinFacts(stated);
     return joined.sources().equals(carried.sources())
-        && joined.drops().equals(carried.drops())
+        && (joined.drops().equals(carried.drops()) || holdsAsDeferred(carried, stated))
         && stated.events().stream()
             .allMatch(
                 event ->
@@ -103,5 +104,15 @@ final class SingleValuePerVersion implements Invariant {
                             held ->
                                 held.key().type() == event.key().type()
                                     && held.getStatedAtMillis() >= event.getStatedAtMillis()));
+  }
+
+  /** A drop that precedes an amendment is deferred, and can still end an alert. */
+  private static boolean holdsAsDeferred(TrackFacts carried, TrackFacts stated) {
+    return stated.drops().stream()
+        .map(
+            drop ->
+                new Drop(
+                    drop.scope(), drop.isByOperator(), drop.droppedAtMillis(), drop.origin(), true))
+        .allMatch(carried.drops()::contains);
   }
 }
