@@ -54,6 +54,8 @@ the primary's own position had been stored anew. That position now stays among t
 - An alert that the alias saved after the first transfer was only in its tombstone until the second. With the primary's group cut off in between, an independent test had 15 of 120
   emergencies hidden until the link returned. The alias now stays until its primary has an alert of each kind that it shows. Comparing single alerts was rejected by reasoning, because a device that repeats its alert
   would never let the merge end.
+- An alias that was separated and at once merged into another track could become a tombstone before its former primary had returned its facts, and an alert among them stayed there.
+  One of 6,000 seeds found it. A merge now completes only after the alias's separation.
 
 ## A track number that gains its address
 

@@ -45,7 +45,7 @@ final class MergeRules {
    * its former primary. It would delete what it accepted for those.
    */
   private static boolean awaitsAliases(TrackFacts facts) {
-    return getOwnMerges(facts).anyMatch(merge -> merge.phase() == Phase.SEPARATING)
+    return MergedFacts.isSeparating(facts)
         && facts.merges().stream()
             .anyMatch(merge -> !merge.aliasId().isEmpty() && merge.isActive());
   }

@@ -34,6 +34,11 @@ public final class MergedFacts {
     return findMerge(facts, merge -> merge.aliasId().isEmpty() && merge.isActive());
   }
 
+  /** Returns whether the track still waits for the facts that a former primary holds for it. */
+  public static boolean isSeparating(TrackFacts facts) {
+    return MergeRules.getOwnMerges(facts).anyMatch(merge -> merge.phase() == Phase.SEPARATING);
+  }
+
   private static @Nullable MergeState findMerge(TrackFacts facts, Predicate<MergeState> filter) {
     for (int index = 0; index < facts.merges().size(); index++) {
       if (filter.test(facts.merges().get(index))) {

@@ -145,7 +145,9 @@ public final class MergeCoordinator {
     if (copy == null ? merge.phase() != Phase.SEPARATED : !copy.includesMerge(merge)) {
       return MergedFacts.createTransfer(alias, merge, primaryId, settings);
     }
-    if (primary != null && merge.phase() == Phase.MERGING) {
+    if (primary != null
+        && merge.phase() == Phase.MERGING
+        && !MergedFacts.isSeparating(alias.attributes().facts().explicitFacts())) {
       TrackFacts alerts =
           alias.attributes().isAlert()
               ? TrackFacts.NONE.withEvents(

@@ -376,6 +376,30 @@ class MergeTest {
     waitForMerge();
   }
 
+  @Test
+  void aliasThatChangesItsPrimaryTakesItsAlertAlong() {
+    String leafId = script.workload.getTrackId(0, 100);
+    cluster.history.mergeableIds.add(leafId);
+    cluster.history.addPossibleDrop(leafId, Long.MAX_VALUE);
+    reportBoth(AIRCRAFT);
+    submitRequest(createReport(leafId, AIRCRAFT, LATITUDE));
+    submitRequest(createDecision(leafId, aliasId));
+    waitForTrack(leafId, TrackState::dropped);
+    SimulatedProcess process = cluster.getMachine(1).getProcess();
+
+    process.submitRequests(
+        List.of(createReport(leafId, AIRCRAFT.withValue(Field.COT_TYPE, "b-a-o-tbl"), LATITUDE)),
+        results -> assertThat(results.get(0)).isInstanceOf(Result.Saved.class));
+    process.submitRequests(List.of(createDecision(leafId, "")), results -> {});
+    script.runForMillis(10);
+    assertThat(submitRequest(process, createDecision(leafId, primaryId)))
+        .isInstanceOf(Result.Saved.class);
+
+    waitForTrack(primaryId, track -> track.attributes().getMergedIds().contains(leafId));
+    script.runForMillis(10_000);
+    assertThat(machines).allMatch(machine -> getTrack(machine, primaryId).attributes().isAlert());
+  }
+
   private void mergeTracks() {
     reportBoth(AIRCRAFT);
     assertThat(submitRequest(createDecision(aliasId, primaryId))).isInstanceOf(Result.Saved.class);
