@@ -89,3 +89,13 @@ The first generator, with plausible GPS noise, cost 9.9 / 7.0 / 7.3 bits: too ea
 until each domain exceeded the recorded file by about 0.1 bits at `standard`. The comparison is strict, since the files
 pay for learning and the generator does not. Hot tracks have the same measurement noise as the others. The codec's
 constants were tuned by coordinate descent on the three files and on seed 5; published figures use seed 1.
+
+## The benchmark's columns
+
+| Output | Meaning |
+| --- | --- |
+| `header` to `course`, `sum` | Bits per update, without first states and frame ends |
+| `new_trk` | Bits per first state |
+| `payload`, `compact` | All bits per update, including the updates that compaction merged away; the fraction of those |
+| `enc_ns`, `dec_ns` | Processor time per state. Short files mostly measure the JIT compiler. |
+| `entropy of its noise` | The bits that the stated noise would cost if the decoder knew every true position and velocity |

@@ -127,14 +127,16 @@ is intended, but the test then also passed without the comparison budget per sub
 
 ## New seeds before 0.4.0
 
-The tests' 300 seeds had passed for a long time. About 4,400 new seeds and 2,800 runs with merges, on successive builds, gave seven failures.
+The tests' 300 seeds had passed for a long time. About 11,000 new seeds and 2,800 runs with merges, on successive builds, gave these failures.
 
 | Failure | Cause |
 | --- | --- |
 | A saved emergency was lost | The product: [two separations at once](merged-ids.md#what-failed) |
+| A saved alert stayed in a tombstone | The product: [a merge overtook a separation](merged-ids.md#what-failed) |
 | Cluster time stepped by an hour | The product: [successive wrong clocks](bug-old-clock-readings.md) |
 | A drop reversed a report | The invariant. The report was saved without its coarse position, so the track expired by the earlier one. |
 | A track was dropped without an accepted request | The invariant. A deferred drop took effect at the end of a later alert, as it would have in the order of their times. |
-| A saved alert's version was a tombstone | The invariant. That copy's earlier receipt proved that an operator's drop had covered the alert. |
+| A saved alert's version was a tombstone, twice | The invariants. That copy's earlier receipt proved that an operator's drop had covered the alert. |
+| A saved drop was missing from its version, three times | The invariant. In the traced case, the version held it as a deferred drop. |
 | A radio stayed cut off | The simulated processor, after a pause during its backlog |
 | Three voters stayed `recovering` | The faults. A third voter was added while another lost its disk, and a quorum of empty disks waits for `admin restore`. |

@@ -49,3 +49,14 @@ for its latency.
 The interval of 8 ms was not aligned with the protocol's iterations, so a record waited 4 ms on average. A sync now starts at the end of the first iteration after
 10 ms, which by calculation gives the same wait with a third fewer syncs. Each batch wakes the log thread seven times, since both files need their data, their
 inode and a flush. The position cannot share the frame's sync, because it must never be durable before the frame.
+
+## Files
+
+| File | Holds |
+| --- | --- |
+| `identity.properties` | The cluster and the post that own the data directory |
+| `peers.json` | The peers' last addresses |
+| `NAME.roster`, also beside `post.toml` | The newest learned roster, for a start without `state/`. A full disk can still update `NAME.roster.preallocated`. |
+| `state/synced-position`; `NAME.position` beside `post.toml` | The end of the synced log. The second also has the highest generation, above which a restore starts. |
+| `NAME.position.stalled` | It exists while writes fail or block, and tells the next process that its stored picture is old. |
+| `state/voter-*` | Preallocated files to which the voter syncs its state while the log is stalled |

@@ -71,6 +71,8 @@ final class SavedNeverLost implements Invariant {
     if (canDrop(request) && !(submission.result instanceof Result.Unknown))
       history.removePossibleDrop(request.trackId(), getDropMillis(request));
     if (!(submission.result instanceof Result.Saved saved)) return;
+    if (request instanceof Request.Report report && report.isAlert())
+      alertVersions.add(new VersionKey(report.trackId(), saved.version()));
     // A drop can end only the earlier claims of a track that a later report keeps live.
     if (canDrop(request)) {
       history.addCancellation(request.trackId(), saved.version());
@@ -79,8 +81,7 @@ final class SavedNeverLost implements Invariant {
           report.trackId(),
           new SavedHistory.Entry(
               saved.version(), report.observation().time(), saved.epoch(), false));
-    } else if (request instanceof Request.Report report) {
-      if (report.isAlert()) alertVersions.add(new VersionKey(report.trackId(), saved.version()));
+    } else if (request instanceof Request.Report) {
       addInexactEntry(request.trackId(), saved);
     }
   }
@@ -128,6 +129,10 @@ final class SavedNeverLost implements Invariant {
     if ((!entry.dropped() || alertVersions.contains(key)) && inexactVersions.remove(key))
       entries.remove(entry.version());
     SavedHistory.Entry known = entries.putIfAbsent(entry.version(), entry);
+    if (known != null && entry.dropped() != known.dropped() && alertVersions.contains(key)) {
+      entries.put(entry.version(), entry.dropped() ? entry : known);
+      return;
+    }
     if (known != null) {
       if (entry.dropped() != known.dropped() || (!entry.dropped() && known.time() != entry.time()))
         throw createViolation(trackId + " was saved as " + known + " and as " + entry);

@@ -83,8 +83,10 @@ final class SingleValuePerVersion implements Invariant {
    */
   private boolean hasEffect(Request request, Result.Saved saved, TrackState track) {
     Request.Report report = findReport(request);
+    // The earlier receipt of an alert's copy can put that alert before a drop.
     if (report != null && !saved.omitsPosition())
-      return !track.dropped() && report.observation().equals(track.observation());
+      return (!track.dropped() || report.isAlert())
+          && report.observation().equals(track.observation());
     if (request instanceof Request.Amendment amendment)
       return Objects.equals(amendment.label(), track.attributes().operatorLabel());
     // A federate's claim can be senior to a saved name.
