@@ -27,6 +27,7 @@ import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.Outcome;
 import org.trackpicture.lab.history.ViolationKind;
 import org.trackpicture.lab.scenario.Figure;
+import org.trackpicture.testing.ExpectedFailure;
 
 /**
  * Each test seeds one violation into a correct history, or shows that a similar legal history
@@ -406,6 +407,19 @@ class HistoryCheckerTest {
     history.addFault(40_000, "heal");
     assertThat(history.analyzeHistory().violations().getCountsByKind())
         .isEqualTo(isViolation ? Map.of(ViolationKind.SHARD_STALLED, 1L) : Map.of());
+  }
+
+  /** Only osprey submits. It does not count as healthy from the cut until 10 s after its end. */
+  @Test
+  @ExpectedFailure(bug = "stall-check-false-alarm", message = "from 10000 ms to 36300 ms")
+  void acceptsShardThatKeepsSavingWhileItsOnlyIngressIsUnhealthy() throws IOException {
+    history.submitUpdate(new Update(0, 10_000), Outcome.REFUSED, 10_000);
+    history.addFault(10_990, "cut merlin osprey --one-way");
+    history.addFault(25_990, "end-cut merlin osprey --one-way");
+    for (int version = 2; version <= 27; version++) {
+      history.saveAndShow(new Update(version, 9000 + 1000 * version));
+    }
+    assertViolations();
   }
 
   @Test
