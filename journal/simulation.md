@@ -133,10 +133,11 @@ The tests' 300 seeds had passed for a long time. About 11,000 new seeds and 2,80
 | --- | --- |
 | A saved emergency was lost | The product: [two separations at once](merged-ids.md#what-failed) |
 | A saved alert stayed in a tombstone | The product: [a merge overtook a separation](merged-ids.md#what-failed) |
+| A dropped track returned | [Open](bug-two-posts-revive-old-track.md) |
 | Cluster time stepped by an hour | The product: [successive wrong clocks](bug-old-clock-readings.md) |
 | A drop reversed a report | The invariant. The report was saved without its coarse position, so the track expired by the earlier one. |
 | A track was dropped without an accepted request | The invariant. A deferred drop took effect at the end of a later alert, as it would have in the order of their times. |
-| A saved alert's version was a tombstone, twice | The invariants. That copy's earlier receipt proved that an operator's drop had covered the alert. |
-| A saved drop was missing from its version, three times | The invariant. In the traced case, the version held it as a deferred drop. |
+| A saved alert's version was a tombstone, three times | The invariants. That copy's earlier receipt proved that an operator's drop had covered the alert. |
+| A saved drop was missing from its version, four times | The invariant. In the traced case, the version held it as a deferred drop. |
 | A radio stayed cut off | The simulated processor, after a pause during its backlog |
 | Three voters stayed `recovering` | The faults. A third voter was added while another lost its disk, and a quorum of empty disks waits for `admin restore`. |

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
 
 class WrongClocksTest {
   private static final long HOUR_MILLIS = 3_600_000;
@@ -291,6 +292,12 @@ class WrongClocksTest {
     script.runForMillis(EXPIRY_MILLIS + 20_000);
 
     assertThat(showsTrack(script, script.owner)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "two-posts-revive-old-track", message = "was saved before it started")
+  void oldDiskRevivesNoTrackWhenTwoPostsStartWithASlowClock() {
+    assertThat(Simulation.runSeed(705_012, null).failure()).isNull();
   }
 
   private static ScriptedCluster createWithRadio(int satelliteCount) {
