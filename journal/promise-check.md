@@ -4,6 +4,80 @@ A model-written client and checker, made by models that wrote none of the produc
 Python (standard library) and one small C library, kept outside the repository except for the patch below, and uses only the HTTP API, the TAK port and
 the commands. The promises came from the mission, the interface and `docs/`.
 
+## Version 0.4.0, the release
+
+A model that wrote none of the product read the changes as they arrived, and ran the checks below. The promises are those of the next three sections. The record now
+includes two WebSocket clients and each post's history. A cluster and its recorder had three to six cores, on a machine with a load average of 20 to 130, so the times
+include waits for a processor.
+
+### Findings
+
+| | Finding | State |
+| --- | --- | --- |
+| 41 | **A saved emergency disappeared for a whole outage,** if its alias got it during a merge and the primary's group was then cut off: 15 of 120. A radio lacked one for 4.2 s during a takeover. | Fixed in `af5750e0`; 0 of 120 |
+| 42 | **A federate shows a cancelled emergency,** if an alias had two and its sensor cancelled them outside the exported area. | Open at `edf2f6ef`; `federation/cancelled_alert_returns.py` shows it in 2 of 16 cases. |
+| 43 | A post showed a merged alias for 2.4 s while it stated a lag of 0.85 s. | Stated as a limit in `7a74d456` |
+
+Records found all three. The checker reported 43, and its trace led to 41. The history of one of 1,310 federated tracks led to 42.
+
+### Records
+
+| Build | Faults | Reports | Decisions | Missed |
+| --- | --- | --- | --- | --- |
+| `53e31307` | Three double losses, three jams, two owners cut from their standbys, a partition, a fall to a radio's rate, a group's restart, a torn log, overlapping faults | 82,478 | 5,047 | 0.8% of updates were late at fast posts, by up to 7.2 s, mostly at the ends of cut paths. |
+| `2a54c43d` | Second losses during the restoration of a third member, kills on return, pauses, overlapping faults | 100,639 | 6,405 | Finding 43; 38 updates were late at fast posts and 121 at radios. |
+| `85042d44`, then `48792d48` | The documented upgrade under load, which stops all posts; then a double loss | 25,731 | 1,544 | 59 requests got no timely result while seven posts started; 1.6% of updates were late at radios. |
+| `edf2f6ef` | Four double losses, two jams, an owner cut from its standbys, a partition, a torn log, overlapping faults, a kill of all posts | 75,399 | 4,721 | 0.26% of updates took up to 3.9 s at fast posts, and none over 2 s at radios. Results took up to 5.8 s while seven posts started. A jammed post said `cut_off` twice. |
+
+No record has a lost, reordered or twice-valued update. At `edf2f6ef`, every takeover took at most 3.9 s, and every post converged within 20 s. In the upgrade, the checker
+also reports 180 saves by a stopped owner. All are within 1.6 s of the time at which the recorder started the command that stops the posts.
+
+| Other check | Build | Result |
+| --- | --- | --- |
+| A triangle under load, with separations, lost gateways, a changed filter and a revocation | `48792d48` | One of 1,310 compared tracks differed (finding 42). None of 160 dropped tracks returned, and nothing forbidden crossed. |
+| 23 directed cases of two clusters; 150 chains of merges with random alerts | `48792d48` | All pass. |
+| Directed cases of a triangle, of separations, and of merges at a cut-off post | `3d27b36f` | All pass. |
+| The same 2,658 random requests to this build and to `aa692d20` | `dd8ee9fb` | Equal, except for three families that met a 503 and were not compared |
+| [Power loss on real machines](power-loss.md) | `3d27b36f` | Nothing lost |
+| `./trackpicture demo` in a fresh clone | `b3491fec` | It serves the console and about 2,000 tracks. |
+| `scenarios/smoke.toml` from the unpacked archive, outside the checkout | `48792d48` | No violation |
+
+### Previews
+
+Five posts with 150 ms to the core served one radio of 128 kbit/s. A controller held the load at which the relay sends previews. Once they flowed, an owner reached only the relay for
+0.5 to 1.1 s. Then the owner, a standby or the relay was killed or paused, or the radio was cut off, or the path returned.
+
+On four builds from `aa692d20` to `edf2f6ef`, 41 such faults met 8,789 frames with previews, and the radio discarded a shard 218 times. **None of the 297,994 states that it showed was unsaved or had
+another value elsewhere.** As a control, a relay that never discards gave 293 versions with two values in 75 s. The radio was up to 8.1 s late after a fault.
+
+Earlier attempts probably failed because their links of 270 ms put the lead above its limit of 450 ms. At 64 kbit/s, the radio fell behind before it became busy.
+
+### Twenty of 24 posts cut off
+
+The layout is that of [the earlier run](#twenty-of-24-posts-cut-off-1), for 10 minutes at `48792d48` on six cores. Each post also had a TAK client that sent its position and raised 911 alerts.
+
+| | Result |
+| --- | --- |
+| Submit to shown at the own post, on a stream and a TAK client | At most 1.9 s in the first 10 s, and then 0.7 s |
+| At another post of the group | Median 0.45 s. **91 of the first second's positions took up to 2.5 s,** and one of the last second 2.8 s. |
+| Emergencies | At most 0.2 s at the own post, and 1.2 s in the group |
+| A TAK client of a post that has just restarted | Up to 7.4 s, within the documented 15 s |
+| Refused reports, and how many of them were applied | 73,394, none |
+| Outbox entries of all posts, two of which were killed | Saved |
+| Every post has converged, and every track has a new position | 20.4 s |
+
+The slowest result took 5.3 s. TAK markers stepped back 72 times. The six that were examined did so 15 s after the return, because their last report had been refused and its contact became detached.
+
+### Reproduction scripts
+
+All 144 cases ran, and 141 pass: 44 at `b3491fec`, 96 at `48792d48`, and K48 at `edf2f6ef`. Three still miss the 2 s, on three or four cores of their own, and each is a known issue:
+K59 (2.8 s), K62 (5.5 s) and K66 (3.5 s). The earlier figures were 2.4, 4.3 and 3.9 s.
+
+Six cases passed only at their second attempt. In the first, five or six cases shared six or eight cores. Five then failed in their set-up, by a 503, an `unknown` result or a timeout. K48 stalled for 9.3 s, with
+a recorder that was up to 1.2 s late, and for 4.7 s on four cores of its own. No adaptation is new. The 96 cases limited the posts to the first compiler, as did all records but the last.
+
+Not checked: federation over delayed links, real TAK devices, and the record at a brigade's load.
+
 ## Version 0.4.0, after the rewrites for speed and size
 
 A model that wrote none of the product read the code of merges and federation, tried the likeliest cases on real processes, and read the rewrites as they

@@ -99,7 +99,7 @@ alone gave 2.10 and 2.49 s on two of eight seeds. With a repair every 180 instea
 ## Tests
 
 Only `PreviewTest` reaches previews, because the random simulator has no busy radio. Its radio has 48 kbit/s. When I raised its load by a sixth, the radio was still 3.7 s behind 15 s
-after the loss of two posts, and I replaced that fixed wait by one of at most 30 s more. The two cases with a fenced owner take 15.5 and 17 s of it.
+after the loss of two posts, and I replaced that fixed wait by one of at most 30 s more. The two cases with a fenced owner take 15.5 and 17 s of it. That wait has since been [removed](test-review.md#the-last-changes-of-040), and previews have been [checked on real processes](promise-check.md#previews).
 
 ## Full size
 

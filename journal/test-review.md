@@ -106,6 +106,11 @@ These were reviewed as they landed.
 | `TakeoverTimeTest` bounds a radio's control bytes in place of all its bytes (`fda72eae`). | Justified. One phase of a brief vote exceeds the new bound, and would not exceed the old one. |
 | `DegradedLinksTest` moves its window past a home shard's return (`bf831ce8`). | Eased. That window is now an expected failure (`715f2c9e`). |
 | `OneWayRelayTest` passed at `c6f23dbc`, and is an expected failure again. | Its bound is unchanged, and the README lists it. |
+| `BearerTest` split its failover under load, and the 3 s are an expected failure (`48a544b8`). | The bound is unchanged, but the test had passed before. The README lists it. |
+| `FaultPhase` counts a third voter's empty disk as its one lost disk (`13f7fb08`). | Justified. The guarantees exclude that pair of faults. |
+| `SingleValuePerVersion` accepts a saved drop in its deferred form (`47b4e123`). | Justified. Only that flag may differ. |
+| `SavedNeverLost` accepts a tombstone as the version of a saved alert (`9386dd9f`, `edf2f6ef`). | The rule is right, but the second form is wider than its cause. It also accepts that version live at one post and dropped at another, which leaves that case to `SingleValuePerVersion`. |
+| `MessageFormatTest` bounds an answer within a session (`2a54c43d`). | Justified. It follows the format, and bounds the answers of new and known owners. |
 | `HeapSizerTest`, `StateHistoryTest`, `MirrorTest` and the texts of errors | They follow changed rules with exact values. |
 
 ### The independent checker of recorded requests
