@@ -74,6 +74,8 @@ An independent test on real processes then found seven wrong answers, which `Fed
 - A cluster's own emergency did not reach a third cluster that lacked the track while a federate moved it. That position now crosses once.
 - A separated primary returns to its own position without a later time, so the federate kept the alias's position, 5.5 km off, and lost a stale mark (2 of 630 tracks
   in a record). The importer now dates that position one time unit later, and extends the mark over it.
+- An alias's two alerts were cancelled while its track was outside the filter. The export then had only the later one, as ended, which the importer took to replace the earlier one,
+  so it showed that until its expiry (1 of 1,310 tracks in a record). Only a lasting alert now replaces an omitted one.
 
 ## Measurements
 

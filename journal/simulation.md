@@ -134,6 +134,7 @@ The tests' 300 seeds had passed for a long time. About 11,000 new seeds and 2,80
 | A saved emergency was lost | The product: [two separations at once](merged-ids.md#what-failed) |
 | A saved alert stayed in a tombstone | The product: [a merge overtook a separation](merged-ids.md#what-failed) |
 | A dropped track returned | [Open](bug-two-posts-revive-old-track.md) |
+| A backup decoded a record twice | [Open](bug-mirror-gets-records-twice.md) |
 | Cluster time stepped by an hour | The product: [successive wrong clocks](bug-old-clock-readings.md) |
 | A drop reversed a report | The invariant. The report was saved without its coarse position, so the track expired by the earlier one. |
 | A track was dropped without an accepted request | The invariant. A deferred drop took effect at the end of a later alert, as it would have in the order of their times. |

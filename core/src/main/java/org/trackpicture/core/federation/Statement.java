@@ -213,7 +213,7 @@ record Statement(
         : new Origin(stated.operator(), held.decidedAtMillis() + 1);
   }
 
-  /** A statement can omit an alert that a later one of its kind has replaced. */
+  /** A statement can omit an alert that a later, lasting one of its kind has replaced. */
   private List<Event> findRemovedAlerts(TrackFacts held, Scope scope) {
     return held.events().stream()
         .filter(event -> event.isAlert() && !event.isExpired() && event.key().scope().equals(scope))
@@ -224,7 +224,11 @@ record Statement(
   private boolean hasAlertSince(Event alert) {
     return decisions.events().stream()
         .filter(stated -> stated.isAlert() && stated.key().kind() == alert.key().kind())
-        .anyMatch(stated -> stated.getStatedAtMillis() >= alert.getStatedAtMillis());
+        .anyMatch(
+            stated ->
+                stated.getStatedAtMillis() == alert.getStatedAtMillis()
+                    || (stated.getStatedAtMillis() > alert.getStatedAtMillis()
+                        && !stated.isExpired()));
   }
 
   private static Decisions findDecisions(TrackFacts facts, Scope scope) {

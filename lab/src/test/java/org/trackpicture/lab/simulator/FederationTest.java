@@ -176,6 +176,38 @@ class FederationTest {
   }
 
   @Test
+  void aliasesAlertsThatAreCancelledOutsideTheFilterDoNotReturn() {
+    connectClusters(FederatedWorkload.FILTER, Federate.Quota.DEFAULT);
+    submitReport(alpha, "p", FRIEND);
+    submitReport(alpha, "q", FRIEND);
+    scheduler.runForMillis(2_000);
+    submitRequest(alpha, new Request.Merge("q", 0, createOrigin(), 0, "p"));
+    for (int count = 0; count < 2; count++) {
+      scheduler.runForMillis(5_000);
+      submitReport(alpha, "q", new Description(null, null, null, "b-a-o-tbl"));
+    }
+    scheduler.runForMillis(5_000);
+    assertThat(getAttributes(bravo, "alpha:p").isAlert()).isTrue();
+    submitRequest(alpha, workload.createReport(alpha, "q", false, FRIEND));
+    scheduler.runForMillis(5_000);
+    submitRequest(
+        alpha,
+        new Request.Withdrawal(
+            "q",
+            workload.createReport(alpha, "q", false, FRIEND).source(),
+            scheduler.getTrueWallMillis(),
+            false));
+    scheduler.runForMillis(5_000);
+
+    submitReport(alpha, "q", FRIEND);
+
+    scheduler.runForMillis(20_000);
+    assertThat(getAttributes(alpha, "p").isAlert()).isFalse();
+    assertThat(getShownIds(bravo)).containsExactly("alpha:p");
+    assertThat(getAttributes(bravo, "alpha:p").isAlert()).as("the federate's alert").isFalse();
+  }
+
+  @Test
   void importThatIsAnAliasKeepsCrossingUntilItIsRetracted() {
     connectClusters(FederatedWorkload.FILTER, Federate.Quota.DEFAULT);
     submitReport(alpha, "unit", FRIEND);
