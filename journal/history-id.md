@@ -80,3 +80,11 @@ checks that no survivor reaches a quorum. The hash of the grants still reports a
 The bootstrap shifts every simulated execution, so tests of time bounds draw other samples. Before and after the change, 1 of 40
 seeds of `ownerHasShortOutages` exceeded 5 s (5.4 s and 5.8 s), and so did 3 and 1 of 12 seeds of `linkFallsToTheRateOfARadio`.
 The ratio of `radiosGetDifferentBackupsInAColdStart` exceeded 2 in 1 and in 4 of 12 seeds.
+
+## How a history is agreed
+
+| Created by | How it is agreed |
+| --- | --- |
+| `admin bootstrap`, `admin restore` | Each post promises one founder at a time. A restore also starts an era. |
+| The upgrade from 0.3.0 or earlier | Paxos decides it as a roster change, before any shard resumes. |
+| `force-roster` | With the forced roster. Sessions continue, because the fenced posts are retired. |
