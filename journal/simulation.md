@@ -127,7 +127,7 @@ is intended, but the test then also passed without the comparison budget per sub
 
 ## New seeds before 0.4.0
 
-The tests' 300 seeds had passed for a long time. About 11,000 new seeds and 2,800 runs with merges, on successive builds, gave these failures.
+The tests' 300 seeds had passed for a long time. About 15,000 new seeds, 1,200 liveness seeds, 500 federated ones and 2,800 runs with merges, on successive builds, gave these failures.
 
 | Failure | Cause |
 | --- | --- |
@@ -135,6 +135,7 @@ The tests' 300 seeds had passed for a long time. About 11,000 new seeds and 2,80
 | A saved alert stayed in a tombstone | The product: [a merge overtook a separation](merged-ids.md#what-failed) |
 | A dropped track returned | [Open](bug-two-posts-revive-old-track.md) |
 | A backup decoded a record twice | [Open](bug-mirror-gets-records-twice.md) |
+| A superseded alert's position was shown (seed 723168, still failing) | Probably the invariant: a tombstone keeps that position for the track's return, and the retry's result named a later, live version. |
 | Cluster time stepped by an hour | The product: [successive wrong clocks](bug-old-clock-readings.md) |
 | A drop reversed a report | The invariant. The report was saved without its coarse position, so the track expired by the earlier one. |
 | A track was dropped without an accepted request | The invariant. A deferred drop took effect at the end of a later alert, as it would have in the order of their times. |
