@@ -15,7 +15,7 @@ include waits for a processor.
 | | Finding | State |
 | --- | --- | --- |
 | 41 | **A saved emergency disappeared for a whole outage,** if its alias got it during a merge and the primary's group was then cut off: 15 of 120. A radio lacked one for 4.2 s during a takeover. | Fixed in `af5750e0`; 0 of 120 |
-| 42 | **A federate shows a cancelled emergency,** if an alias had two and its sensor cancelled them outside the exported area. | Open at `edf2f6ef`; `federation/cancelled_alert_returns.py` shows it in 2 of 16 cases. |
+| 42 | **A federate shows a cancelled emergency,** if an alias had two and its sensor cancelled them outside the exported area. | Partly fixed in `82326ab4`. It still appears in 2 of the 16 cases of `federation/cancelled_alert_returns.py`, but ends after 5.5 s. Before, it was still shown after 24 s. |
 | 43 | A post showed a merged alias for 2.4 s while it stated a lag of 0.85 s. | Stated as a limit in `7a74d456` |
 
 Records found all three. The checker reported 43, and its trace led to 41. The history of one of 1,310 federated tracks led to 42.
@@ -28,6 +28,7 @@ Records found all three. The checker reported 43, and its trace led to 41. The h
 | `2a54c43d` | Second losses during the restoration of a third member, kills on return, pauses, overlapping faults | 100,639 | 6,405 | Finding 43; 38 updates were late at fast posts and 121 at radios. |
 | `85042d44`, then `48792d48` | The documented upgrade under load, which stops all posts; then a double loss | 25,731 | 1,544 | 59 requests got no timely result while seven posts started; 1.6% of updates were late at radios. |
 | `edf2f6ef` | Four double losses, two jams, an owner cut from its standbys, a partition, a torn log, overlapping faults, a kill of all posts | 75,399 | 4,721 | 0.26% of updates took up to 3.9 s at fast posts, and none over 2 s at radios. Results took up to 5.8 s while seven posts started. A jammed post said `cut_off` twice. |
+| `82326ab4` | Two double losses, one with wipes; a jam | 26,296 | 1,488 | 25 updates took up to 2.2 s at a fast post during the jam. |
 
 No record has a lost, reordered or twice-valued update. At `edf2f6ef`, every takeover took at most 3.9 s, and every post converged within 20 s. In the upgrade, the checker
 also reports 180 saves by a stopped owner. All are within 1.6 s of the time at which the recorder started the command that stops the posts.
@@ -35,6 +36,7 @@ also reports 180 saves by a stopped owner. All are within 1.6 s of the time at w
 | Other check | Build | Result |
 | --- | --- | --- |
 | A triangle under load, with separations, lost gateways, a changed filter and a revocation | `48792d48` | One of 1,310 compared tracks differed (finding 42). None of 160 dropped tracks returned, and nothing forbidden crossed. |
+| The same for 60 s, without a revocation; 23 directed cases of two clusters | `82326ab4` | None of 1,152 compared tracks differed, and all cases pass. |
 | 23 directed cases of two clusters; 150 chains of merges with random alerts | `48792d48` | All pass. |
 | Directed cases of a triangle, of separations, and of merges at a cut-off post | `3d27b36f` | All pass. |
 | The same 2,658 random requests to this build and to `aa692d20` | `dd8ee9fb` | Equal, except for three families that met a 503 and were not compared |
@@ -74,7 +76,7 @@ All 144 cases ran, and 141 pass: 44 at `b3491fec`, 96 at `48792d48`, and K48 at 
 K59 (2.8 s), K62 (5.5 s) and K66 (3.5 s). The earlier figures were 2.4, 4.3 and 3.9 s.
 
 Six cases passed only at their second attempt. In the first, five or six cases shared six or eight cores. Five then failed in their set-up, by a 503, an `unknown` result or a timeout. K48 stalled for 9.3 s, with
-a recorder that was up to 1.2 s late, and for 4.7 s on four cores of its own. No adaptation is new. The 96 cases limited the posts to the first compiler, as did all records but the last.
+a recorder that was up to 1.2 s late, and for 4.7 s on four cores of its own. No adaptation is new. The 96 cases limited the posts to the first compiler, as did all records but the table's last two.
 
 Not checked: federation over delayed links, real TAK devices, and the record at a brigade's load.
 
