@@ -19,6 +19,6 @@ faults closer together, which raises its p99s. **Bold** marks a missed target. [
 | --- | --- |
 | `mass-takeover`, `degraded-links` | [Groups at full size](groups-at-full-size.md) |
 | `relay-loss`, `resync-storm` | [The second backup](second-backup.md) |
-| `gray-failures` | [Overload](overload.md) |
+| `gray-failures` | [Groups at full size](groups-at-full-size.md). Only its three processor faults were repeated, at `3a41a57c`: no violation, and a stall of 2.8 s. |
 | `two-brigades` | [Federation](federation.md) |
 | `division`, `division-400k`, `corps-federated`, `narrow-links` | [Where the time goes](where-the-time-goes.md) |

@@ -39,6 +39,7 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Two federated clusters on satellite links. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -176,28 +177,23 @@ class FederationTest {
   }
 
   @Test
-  void aliasesAlertsThatAreCancelledOutsideTheFilterDoNotReturn() {
-    connectClusters(FederatedWorkload.FILTER, Federate.Quota.DEFAULT);
-    submitReport(alpha, "p", FRIEND);
+  @ExpectedFailure(bug = "federate-shows-cancelled-alert", message = "the federate's alert")
+  void aliasesAlertsThatAreCancelledOutsideTheFilterNeverShow() {
+    cancelAlertsOfAnAliasOutsideTheFilter();
+
     submitReport(alpha, "q", FRIEND);
-    scheduler.runForMillis(2_000);
-    submitRequest(alpha, new Request.Merge("q", 0, createOrigin(), 0, "p"));
-    for (int count = 0; count < 2; count++) {
-      scheduler.runForMillis(5_000);
-      submitReport(alpha, "q", new Description(null, null, null, "b-a-o-tbl"));
+
+    for (int step = 0; step < 100; step++) {
+      scheduler.runForMillis(100);
+      assertThat(isShown(bravo, "alpha:p") && getAttributes(bravo, "alpha:p").isAlert())
+          .as("the federate's alert")
+          .isFalse();
     }
-    scheduler.runForMillis(5_000);
-    assertThat(getAttributes(bravo, "alpha:p").isAlert()).isTrue();
-    submitRequest(alpha, workload.createReport(alpha, "q", false, FRIEND));
-    scheduler.runForMillis(5_000);
-    submitRequest(
-        alpha,
-        new Request.Withdrawal(
-            "q",
-            workload.createReport(alpha, "q", false, FRIEND).source(),
-            scheduler.getTrueWallMillis(),
-            false));
-    scheduler.runForMillis(5_000);
+  }
+
+  @Test
+  void aliasesAlertsThatAreCancelledOutsideTheFilterDoNotLast() {
+    cancelAlertsOfAnAliasOutsideTheFilter();
 
     submitReport(alpha, "q", FRIEND);
 
@@ -572,6 +568,30 @@ class FederationTest {
     assertThat(status.roster().version()).isEqualTo(rosterVersion);
     Submission own = submitReport(bravo, "p0/own", FRIEND);
     waitUntil(() -> own.result instanceof Result.Saved);
+  }
+
+  private void cancelAlertsOfAnAliasOutsideTheFilter() {
+    connectClusters(FederatedWorkload.FILTER, Federate.Quota.DEFAULT);
+    submitReport(alpha, "p", FRIEND);
+    submitReport(alpha, "q", FRIEND);
+    scheduler.runForMillis(2_000);
+    submitRequest(alpha, new Request.Merge("q", 0, createOrigin(), 0, "p"));
+    for (int count = 0; count < 2; count++) {
+      scheduler.runForMillis(5_000);
+      submitReport(alpha, "q", new Description(null, null, null, "b-a-o-tbl"));
+    }
+    scheduler.runForMillis(5_000);
+    assertThat(getAttributes(bravo, "alpha:p").isAlert()).isTrue();
+    submitRequest(alpha, workload.createReport(alpha, "q", false, FRIEND));
+    scheduler.runForMillis(5_000);
+    submitRequest(
+        alpha,
+        new Request.Withdrawal(
+            "q",
+            workload.createReport(alpha, "q", false, FRIEND).source(),
+            scheduler.getTrueWallMillis(),
+            false));
+    scheduler.runForMillis(5_000);
   }
 
   private SimulatedCluster addCluster(String name) {
