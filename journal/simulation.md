@@ -136,6 +136,7 @@ The tests' 300 seeds had passed for a long time. About 15,000 new seeds, 1,200 l
 | A dropped track returned | [Open](bug-two-posts-revive-old-track.md) |
 | A backup decoded a record twice | [Open](bug-mirror-gets-records-twice.md) |
 | A superseded alert's position was shown (seed 723168, still failing) | Probably the invariant: a tombstone keeps that position for the track's return, and the retry's result named a later, live version. |
+| A track was dropped after a superseded drop (seed 723640, still failing) | The invariant. The drop had covered the track's reports, and only a later alert kept it until that expired. |
 | Cluster time stepped by an hour | The product: [successive wrong clocks](bug-old-clock-readings.md) |
 | A drop reversed a report | The invariant. The report was saved without its coarse position, so the track expired by the earlier one. |
 | A track was dropped without an accepted request | The invariant. A deferred drop took effect at the end of a later alert, as it would have in the order of their times. |
