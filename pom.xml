@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.trackpicture</groupId>
   <artifactId>trackpicture</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A shared track picture with owner-sequenced replication and quorum-fenced takeover.</description>
 

@@ -12,7 +12,10 @@ public final class ClusterVersions {
   /** The version of every cluster that an earlier release started, which had no such number. */
   public static final int FIRST = 7;
 
-  public static final int NEWEST = 7;
+  /** The version that release 0.5.0 introduces. */
+  public static final int V8 = 8;
+
+  public static final int NEWEST = V8;
   public static final int OLDEST = Math.max(FIRST, NEWEST - 1);
 
   private ClusterVersions() {}
