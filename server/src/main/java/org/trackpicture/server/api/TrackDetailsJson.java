@@ -11,6 +11,7 @@ import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Markings;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.server.fanout.OutputBuffer;
@@ -54,7 +55,7 @@ final class TrackDetailsJson {
 
   /** The fields that no amendment or alert overrides. */
   private static final List<Field> PLAIN_FIELDS =
-      Field.ALL.subList(Field.EXERCISE.ordinal(), Field.ALL.size());
+      Field.ALL.subList(Field.MARKING.ordinal() + 1, Field.ALL.size());
 
   private static final int ACCURACY_SCALE = 100;
 
@@ -69,9 +70,14 @@ final class TrackDetailsJson {
   static void writeMembers(Attributes attributes, List<Alert> unsavedAlerts, OutputBuffer output) {
     writeQuality(attributes.quality(), attributes.getValiditySeconds(), output);
     writeText(COT_TYPE, attributes.getShownCotType(), output);
+    Markings markings = Markings.fromAttributes(attributes);
+    if (markings.isExercise()) {
+      writeField(Field.EXERCISE, true, output);
+    }
+    writeText(FIELD_KEYS[Field.MARKING.ordinal()], markings.formatMarkings(), output);
     for (int index = 0; index < PLAIN_FIELDS.size(); index++) {
       Object value = attributes.values().getValue(PLAIN_FIELDS.get(index));
-      if (value != null && !value.equals(false)) {
+      if (value != null) {
         writeField(PLAIN_FIELDS.get(index), value, output);
       }
     }

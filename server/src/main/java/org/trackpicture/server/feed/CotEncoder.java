@@ -30,6 +30,8 @@ final class CotEncoder implements StreamEncoder {
   private static final long CONTROL_VALIDITY_MILLIS = 20_000;
   private static final long STALE_VALIDITY_MILLIS = 1_000;
   private static final long MAX_CURRENT_LAG_MILLIS = 15_000;
+  private static final String UNCONFIRMED_NOTE =
+      "Unconfirmed: a later state can have been lost in a recovery.";
   private static final String CONTROL_POINT =
       "<point lat=\"0.0\" lon=\"0.0\" hae=\"0.0\" ce=\"9999999.0\" le=\"9999999.0\"/>";
 
@@ -94,6 +96,8 @@ final class CotEncoder implements StreamEncoder {
               + Instant.ofEpochMilli(asOfMillis)
               + ", from a post that was cut off or behind.";
       encodeState(step, List.of(note), true, context, output);
+    } else if (context.isUnconfirmed(step.track())) {
+      encodeState(step, List.of(UNCONFIRMED_NOTE), false, context, output);
     } else {
       encodeState(step, describeDiskRecovery(step.track(), context), false, context, output);
     }

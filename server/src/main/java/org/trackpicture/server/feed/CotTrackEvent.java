@@ -18,10 +18,12 @@ import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.CotAtoms;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Markings;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.server.report.CotElement;
 import org.trackpicture.server.report.CotXml;
 
 /** Writes the parts of the CoT events that describe {@code track}. */
@@ -39,7 +41,8 @@ record CotTrackEvent(TrackState track, Precision precision) {
       Pattern.compile(
           "(?is)(?<access>(?:NATO |COSMIC )?(?:TOP )?\\S*) ?(?<caveat>.*?)(?: ?\\bREL TO (?<releasableTo>.+))?");
 
-  private static final Pattern REMARKS_TAG = Pattern.compile("(<remarks\\b[^>]*?)(/?)>");
+  private static final CotElement EMPTY_REMARKS =
+      new CotElement("remarks", Map.of(), "", List.of());
 
   /** ATAK warns of such an alert until it gets a cancellation. */
   static boolean raisesWarning(@Nullable AlertKind kind) {
@@ -69,7 +72,7 @@ record CotTrackEvent(TrackState track, Precision precision) {
       String uid, String type, long timeMillis, long startMillis, long staleMillis) {
     StringBuilder xml = CotXml.startEvent(uid, type, timeMillis, startMillis, staleMillis);
     xml.setLength(xml.length() - ">".length());
-    appendMarkings(xml, track.attributes().values());
+    appendMarkings(xml, Markings.fromAttributes(track.attributes()));
     appendPoint(xml.append('>'));
     return xml.append("<detail>");
   }
@@ -83,14 +86,19 @@ record CotTrackEvent(TrackState track, Precision precision) {
     }
     appendGroup(xml, attributes.values());
     appendVelocity(xml);
-    String detail = alert == null ? "" : alert.detail();
-    appendWithRemarks(xml, detail, CotXml.escapeText(String.join(" ", listRemarks(alert, notes))));
+    List<CotElement> details =
+        new ArrayList<>(CotElement.parseElements(alert == null ? "" : alert.detail()));
+    // With this attribute, ATAK would take the alert for its own cancellation.
+    details.replaceAll(
+        detail -> detail.name().equals("emergency") ? detail.withoutAttribute("cancel") : detail);
+    addRemarks(details, String.join(" ", listRemarks(alert, notes)));
+    details.forEach(detail -> xml.append(detail.formatXml()));
     // ATAK warns only if the event has both a link and an emergency element.
     if (alert != null && raisesWarning(alert.kind())) {
-      if (!detail.contains("<link ")) {
+      if (findElement(details, "link") < 0) {
         appendLink(xml, track.id(), "p-p", alert.cotType());
       }
-      if (!detail.contains("<emergency ")) {
+      if (findElement(details, "emergency") < 0) {
         appendEmergency(
             xml, "type", EMERGENCY_NAMES_BY_TYPE.getOrDefault(alert.cotType(), "Custom"));
       }
@@ -106,12 +114,12 @@ record CotTrackEvent(TrackState track, Precision precision) {
 
   /** ATAK displays no attribute of an event, and keeps a remark until another replaces it. */
   private List<String> listRemarks(@Nullable Alert alert, List<String> notes) {
-    Description values = track.attributes().values();
+    Markings markings = Markings.fromAttributes(track.attributes());
     List<String> remarks = new ArrayList<>();
-    if (values.marking() != null) {
-      remarks.add("[" + values.marking() + "]");
+    if (!markings.markings().isEmpty()) {
+      remarks.add("[" + markings.formatMarkings() + "]");
     }
-    if (Boolean.TRUE.equals(values.exercise())) {
+    if (markings.isExercise()) {
       remarks.add("EXERCISE.");
     }
     if (alert != null && alert.isOrderUncertain()) {
@@ -134,32 +142,45 @@ record CotTrackEvent(TrackState track, Precision precision) {
     return remarks;
   }
 
-  /** A client shows one element of remarks, so {@code escapedText} precedes the sender's own. */
-  private static void appendWithRemarks(StringBuilder xml, String detail, String escapedText) {
-    Matcher tag = REMARKS_TAG.matcher(detail);
-    if (escapedText.isEmpty()) {
-      xml.append(detail);
-    } else if (tag.find()) {
-      xml.append(detail, 0, tag.end(1)).append('>').append(escapedText);
-      xml.append(tag.group(2).isEmpty() ? " " : "</remarks>")
-          .append(detail, tag.end(), detail.length());
+  /** A client shows one element of remarks, so {@code text} precedes the sender's own. */
+  private static void addRemarks(List<CotElement> details, String text) {
+    if (text.isEmpty()) {
+      return;
+    }
+    int index = findElement(details, EMPTY_REMARKS.name());
+    if (index < 0) {
+      details.add(0, EMPTY_REMARKS.withText(text));
     } else {
-      xml.append("<remarks>").append(escapedText).append("</remarks>").append(detail);
+      CotElement remarks = details.get(index);
+      details.set(index, remarks.withText((text + " " + remarks.text()).strip()));
     }
   }
 
-  private static void appendMarkings(StringBuilder xml, Description values) {
-    if (Boolean.TRUE.equals(values.exercise())) {
+  private static int findElement(List<CotElement> details, String name) {
+    return details.stream().map(CotElement::name).toList().indexOf(name);
+  }
+
+  /** One of several markings cannot release the track, so all but {@code access} is the caveat. */
+  private static void appendMarkings(StringBuilder xml, Markings markings) {
+    if (markings.isExercise()) {
       appendAttribute(xml, "opex", "e");
     }
-    Matcher marking = values.marking() == null ? null : MARKING.matcher(values.marking());
-    if (marking != null && marking.matches()) {
-      for (String name : List.of("access", "caveat", "releasableTo")) {
-        String value = marking.group(name);
-        if (value != null && !value.isEmpty()) {
-          appendAttribute(xml, name, value);
-        }
-      }
+    String text = markings.formatMarkings();
+    Matcher parts = text.isEmpty() ? null : MARKING.matcher(text);
+    if (parts != null && parts.matches()) {
+      boolean isSingle = markings.markings().size() == 1;
+      appendText(xml, "access", parts.group("access"));
+      appendText(
+          xml,
+          "caveat",
+          isSingle ? parts.group("caveat") : text.substring(parts.end("access")).strip());
+      appendText(xml, "releasableTo", isSingle ? parts.group("releasableTo") : null);
+    }
+  }
+
+  private static void appendText(StringBuilder xml, String name, @Nullable String text) {
+    if (text != null && !text.isEmpty()) {
+      appendAttribute(xml, name, text);
     }
   }
 

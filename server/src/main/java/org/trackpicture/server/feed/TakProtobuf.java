@@ -9,12 +9,15 @@ import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.server.report.CotElement;
 import org.trackpicture.server.report.CotEvent;
 import org.trackpicture.server.report.CotXml;
 import org.trackpicture.server.report.InvalidReportException;
@@ -131,18 +134,13 @@ public final class TakProtobuf {
   /** Returns the stream frame of an event that this program has written. */
   static byte[] convertToFrame(String xml) {
     CotEvent event = new CotEvent(xml.substring(xml.indexOf("<event")));
-    int detailIndex = xml.indexOf("<detail>");
-    String detail =
-        detailIndex < 0
-            ? ""
-            : xml.substring(detailIndex + "<detail>".length(), xml.lastIndexOf("</detail>"));
     byte[] eventBytes =
         writeMessage(
             output -> {
               writeAttributes(event, EVENT, output);
               writeAttributes(event, POINT, output);
               output.writeByteArray(
-                  DETAIL_FIELD, writeMessage(fields -> writeDetail(event, detail, fields)));
+                  DETAIL_FIELD, writeMessage(fields -> writeDetail(event, fields)));
             });
     byte[] message = writeMessage(output -> output.writeByteArray(EVENT_FIELD, eventBytes));
     return writeMessage(
@@ -216,9 +214,8 @@ public final class TakProtobuf {
   /**
    * An element is typed only if its message has a field for each of its attributes, and no other.
    */
-  private static void writeDetail(CotEvent event, String detail, CodedOutputStream output)
-      throws IOException {
-    StringBuilder remainder = new StringBuilder(detail);
+  private static void writeDetail(CotEvent event, CodedOutputStream output) throws IOException {
+    List<CotElement> remainder = new ArrayList<>(event.readDetails());
     for (Element element : DETAILS) {
       Set<String> names = event.getAttributeNames(element.path());
       if (names.size() == element.attributes().size()
@@ -226,12 +223,13 @@ public final class TakProtobuf {
               .allMatch(attribute -> names.contains(attribute.name()))) {
         output.writeByteArray(
             element.number(), writeMessage(fields -> writeAttributes(event, element, fields)));
-        int startIndex = remainder.indexOf("<" + element.getName() + " ");
-        remainder.delete(startIndex, remainder.indexOf("/>", startIndex) + "/>".length());
+        remainder.removeIf(detail -> detail.name().equals(element.getName()));
       }
     }
     if (!remainder.isEmpty()) {
-      output.writeString(XML_DETAIL_FIELD, remainder.toString());
+      output.writeString(
+          XML_DETAIL_FIELD,
+          remainder.stream().map(CotElement::formatXml).collect(Collectors.joining()));
     }
   }
 

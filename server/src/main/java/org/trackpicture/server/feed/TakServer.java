@@ -2,6 +2,7 @@ package org.trackpicture.server.feed;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
@@ -24,7 +25,6 @@ import org.trackpicture.server.config.TlsFiles;
 import org.trackpicture.server.fanout.StreamSink;
 import org.trackpicture.server.fanout.Subscription;
 import org.trackpicture.server.fanout.SubscriptionRequest;
-import org.trackpicture.server.metrics.AlarmMonitor;
 
 /** Serves TAK clients over TLS. A client's certificate names it and carries its role. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -42,7 +42,8 @@ final class TakServer {
   private record ChannelSink(Channel channel) implements StreamSink {
     @Override
     public Future<?> sendData(ByteBuf data) {
-      return channel.writeAndFlush(data);
+      // A client that has missed a write needs the first picture of a new connection.
+      return channel.writeAndFlush(data).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
 
     @Override
@@ -134,11 +135,13 @@ final class TakServer {
                 session,
                 new BacklogDetector()));
     if (credential.role().allowsPermission(Permission.READ_PICTURE)) {
+      long nowMillis = services.post().getMonotonicMillis();
       subscribeWhenCaughtUp(
           channel,
           session,
           filtersByClient.getOrDefault(credential.id(), TrackFilter.ALL),
-          services.post().getMonotonicMillis());
+          nowMillis,
+          nowMillis);
     }
   }
 
@@ -153,22 +156,26 @@ final class TakServer {
           status.clusterTimeMillis() - status.stateSinceMillis() < RECOVERY_TIMEOUT_MILLIS;
       case CUT_OFF -> false;
       case CONNECTED ->
-          elapsedMillis < CATCH_UP_TIMEOUT_MILLIS
-              && status.picture().lagMillis()
-                  > Math.max(elapsedMillis, AlarmMonitor.MAX_LAG_MILLIS);
+          elapsedMillis < CATCH_UP_TIMEOUT_MILLIS && status.picture().lagMillis() > elapsedMillis;
     };
   }
 
   private void subscribeWhenCaughtUp(
-      SocketChannel channel, TakSession session, TrackFilter filter, long connectedMillis) {
+      SocketChannel channel,
+      TakSession session,
+      TrackFilter filter,
+      long connectedMillis,
+      long previousPollMillis) {
     if (!channel.isOpen()) {
       return;
     }
-    if (isCatchingUp(services.post().getMonotonicMillis() - connectedMillis)) {
+    // The status can be as old as the previous poll.
+    if (isCatchingUp(previousPollMillis - connectedMillis)) {
+      long pollMillis = services.post().getMonotonicMillis();
       channel
           .eventLoop()
           .schedule(
-              () -> subscribeWhenCaughtUp(channel, session, filter, connectedMillis),
+              () -> subscribeWhenCaughtUp(channel, session, filter, connectedMillis, pollMillis),
               RECOVERY_POLL_MILLIS,
               TimeUnit.MILLISECONDS);
       return;

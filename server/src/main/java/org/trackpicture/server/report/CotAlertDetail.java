@@ -1,20 +1,13 @@
 package org.trackpicture.server.report;
 
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import javax.xml.stream.XMLStreamConstants;
-import javax.xml.stream.XMLStreamException;
-import javax.xml.stream.XMLStreamReader;
 
 /**
- * The children of an alert's {@code detail} that travel with its track. They are written anew from
- * names and escaped values, so that no input can break the framing of a client's stream.
+ * The children of an alert's {@code detail} that travel with its track.
  *
  * @param isComplete false if an element was omitted because of {@link #MAX_BYTE_COUNT}
  */
@@ -30,31 +23,6 @@ public record CotAlertDetail(String xml, boolean isComplete) {
   /** The encoder writes the first four itself. The others steer storage and routing. */
   private static final Set<String> OMITTED_NAMES =
       Set.of("contact", "track", "__group", "_flow-tags_", "archive", "marti");
-
-  private record Element(
-      String name, Map<String, String> attributes, String text, List<Element> children) {
-    String formatXml(boolean includesChildren) {
-      StringBuilder content = new StringBuilder(CotXml.escapeText(text));
-      if (includesChildren) {
-        children.forEach(child -> content.append(child.formatXml(true)));
-      }
-      StringBuilder xml = new StringBuilder("<").append(name);
-      attributes.forEach((key, value) -> CotXml.appendAttribute(xml, key, value));
-      return xml + (content.isEmpty() ? "/>" : ">" + content + "</" + name + ">");
-    }
-
-    Element withoutLongestAttribute() {
-      Map<String, String> remaining = new LinkedHashMap<>(attributes);
-      remaining
-          .values()
-          .remove(Collections.max(attributes.values(), Comparator.comparingInt(String::length)));
-      return new Element(name, remaining, text, children);
-    }
-
-    int getPriority() {
-      return ESSENTIAL_NAMES.contains(name) ? 0 : name.equals("remarks") ? 1 : 2;
-    }
-  }
 
   /** Returns {@code elements} written anew, or throws {@link InvalidReportException}. */
   static String normalizeElements(String elements) {
@@ -85,57 +53,46 @@ public record CotAlertDetail(String xml, boolean isComplete) {
     }
   }
 
-  /** Reads an event whose depth has been checked. */
-  static CotAlertDetail readFrom(XMLStreamReader reader) throws XMLStreamException {
-    reader.nextTag();
-    List<Element> elements =
-        readElement(reader).children().stream()
-            .filter(child -> child.name().equals("detail"))
-            .flatMap(detail -> detail.children().stream())
+  static CotAlertDetail fromElements(List<CotElement> details) {
+    List<CotElement> elements =
+        details.stream()
             .filter(element -> !OMITTED_NAMES.contains(element.name()))
-            .sorted(Comparator.comparingInt(Element::getPriority))
+            .sorted(Comparator.comparingInt(CotAlertDetail::getPriority))
             .toList();
     String xml = "";
     boolean isComplete = true;
-    for (Element element : elements) {
-      String extended = xml + element.formatXml(true);
+    for (CotElement element : elements) {
+      String extended = xml + element.formatXml();
+      CotElement reduced = element.withoutChildren();
       if (exceedsLimit(extended)) {
         isComplete = false;
-        extended = xml + element.formatXml(false);
+        extended = xml + reduced.formatXml();
       }
-      Element reduced = element;
       while (exceedsLimit(extended)
-          && reduced.getPriority() == 0
+          && getPriority(reduced) == 0
           && !reduced.attributes().isEmpty()
           && element.attributes().size() - reduced.attributes().size()
               < MAX_OMITTED_ATTRIBUTE_COUNT) {
-        reduced = reduced.withoutLongestAttribute();
-        extended = xml + reduced.formatXml(false);
+        reduced = reduced.withoutAttribute(findLongestAttribute(reduced));
+        extended = xml + reduced.formatXml();
       }
       xml = exceedsLimit(extended) ? xml : extended;
     }
     return new CotAlertDetail(xml, isComplete);
   }
 
-  private static boolean exceedsLimit(String xml) {
-    return xml.getBytes(StandardCharsets.UTF_8).length > MAX_BYTE_COUNT;
+  private static String findLongestAttribute(CotElement element) {
+    return Collections.max(
+            element.attributes().entrySet(),
+            Comparator.comparingInt(attribute -> attribute.getValue().length()))
+        .getKey();
   }
 
-  private static Element readElement(XMLStreamReader reader) throws XMLStreamException {
-    String name = reader.getLocalName();
-    Map<String, String> attributes = new LinkedHashMap<>();
-    CotEvent.copyAttributes(reader, attributes);
-    StringBuilder text = new StringBuilder();
-    List<Element> children = new ArrayList<>();
-    while (reader.next() != XMLStreamConstants.END_ELEMENT) {
-      if (reader.isStartElement()) {
-        children.add(readElement(reader));
-      } else if (reader.isCharacters() || reader.getEventType() == XMLStreamConstants.CDATA) {
-        text.append(reader.getText());
-      }
-    }
-    // Receivers split a stream at this element's end tag.
-    children.removeIf(child -> child.name().equals("event"));
-    return new Element(name, attributes, text.toString().strip(), children);
+  private static int getPriority(CotElement element) {
+    return ESSENTIAL_NAMES.contains(element.name()) ? 0 : element.name().equals("remarks") ? 1 : 2;
+  }
+
+  private static boolean exceedsLimit(String xml) {
+    return xml.getBytes(StandardCharsets.UTF_8).length > MAX_BYTE_COUNT;
   }
 }

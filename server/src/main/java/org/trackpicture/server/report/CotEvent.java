@@ -71,13 +71,21 @@ public final class CotEvent {
     }
   }
 
-  /** Parses the event again, so that other events do not pay for a tree. */
   public CotAlertDetail readAlertDetail() {
+    return CotAlertDetail.fromElements(readDetails());
+  }
+
+  /** Parses the event again, so that other events do not pay for a tree. */
+  public List<CotElement> readDetails() {
     try {
       XMLStreamReader reader = FACTORY.createXMLStreamReader(new StringReader(xml));
-      CotAlertDetail detail = CotAlertDetail.readFrom(reader);
+      reader.nextTag();
+      CotElement event = CotElement.readElement(reader);
       reader.close();
-      return detail;
+      return event.children().stream()
+          .filter(child -> child.name().equals("detail"))
+          .flatMap(detail -> detail.children().stream())
+          .toList();
     } catch (XMLStreamException exception) {
       throw createSyntaxError(exception);
     }

@@ -46,6 +46,18 @@ class TrackDetailsApiTest extends ApiFixture {
   }
 
   @Test
+  void everyFormatHasEverySourcesMarking() throws Exception {
+    submitReports(formatReport("a", 500, 1, "\"marking\":\"UNCLASSIFIED\""));
+    token = "secret-operator";
+    submitReports(formatReport("a", 0, 1, "\"marking\":\"SECRET\""));
+
+    for (String mediaType : List.of(MediaTypes.JSON, MediaTypes.GEOJSON, "text/csv")) {
+      assertThat(sendGet("/v1/tracks", "Accept", mediaType).text())
+          .contains("\"SECRET + UNCLASSIFIED\"");
+    }
+  }
+
+  @Test
   void alertMatchesEveryFilterUntilItIsCancelled() throws Exception {
     String query = "?bbox=5,5,6,6&domain=sea&affiliation=neutral&id_prefix=x";
     submitReports(

@@ -3,10 +3,12 @@ package org.trackpicture.server.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
 
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
@@ -130,5 +132,79 @@ class CotTrackFieldsTest {
 
     assertThat(encodeStep(null, track))
         .contains("<contact callsign='A'/>", "<__group name='Red' role='Medic'/>");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "<remarks-extra priority='1'/>|<remarks>[SECRET]</remarks><remarks-extra priority='1'/>",
+        "<a><remarks/></a>|<remarks>[SECRET]</remarks><a><remarks/></a>",
+        "<a><link uid='x'/><emergency type='x'/></a>|</a><link uid='u'",
+        "<a><track speed='1' course='2'/></a>|<a><track speed='1' course='2'/></a>",
+        "<emergency cancel='true' type='x'/>|<emergency type='x'/>"
+      })
+  void detailOfAnAlertCannotBreakItsEvent(String detail, String expected) {
+    TrackState track =
+        FakePost.joinRequests(
+            null,
+            createClaim("device", Field.MARKING, "SECRET", 0),
+            createAlert("b-a-o-tbl", "").withQuality(Quality.NONE.withCotDetail(detail)));
+    String xml = encodeStep(null, track);
+
+    assertThat(xml).contains(expected);
+    assertThat(
+            TakProtobuf.convertToXml(Unpooled.wrappedBuffer(TakProtobuf.convertToFrame(xml)))
+                .replace('"', '\''))
+        .contains(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 1_200_000})
+  void markingOfEverySourceIsSentWithTheHighestAsAccess(long delayMillis) {
+    TrackState track =
+        FakePost.joinRequests(
+            null,
+            createClaim("first", Field.MARKING, "UNCLASSIFIED REL TO SWE", 0),
+            createClaim("second", Field.MARKING, "SECRET", 500),
+            createClaim("first", Field.MARKING, "UNCLASSIFIED REL TO SWE", delayMillis));
+
+    assertThat(encodeStep(null, track))
+        .contains(
+            "access='SECRET' caveat='+ UNCLASSIFIED REL TO SWE'>",
+            "[SECRET + UNCLASSIFIED REL TO SWE]");
+  }
+
+  @Test
+  void simulatedPositionIsAnExerciseUnlessARealSourceHasAnAlert() {
+    TrackState track =
+        FakePost.joinRequests(
+            null,
+            createClaim("device", Field.EXERCISE, false, 0),
+            createClaim("simulator", Field.EXERCISE, true, 1_000));
+
+    assertThat(encodeStep(null, track)).contains("opex='e'");
+    assertThat(encodeStep(null, FakePost.joinRequests(track, createAlert("b-a-o-tbl", ""))))
+        .doesNotContain("opex");
+  }
+
+  @Test
+  void unconfirmedTrackHasARemark() {
+    TrackState track = CotRoundTrip.createTrack(POSITION);
+
+    assertThat(encodeStep(null, track.withAttributes(track.attributes().withUnconfirmed())))
+        .contains("<remarks>Unconfirmed");
+  }
+
+  private static Request.Report createClaim(
+      String source, Field field, Object value, long delayMillis) {
+    return new Request.Report(
+            "u",
+            POSITION.observation(),
+            source,
+            POSITION.description().withValue(field, value),
+            Quality.NONE)
+        .withTime(FakePost.NOW_MILLIS + delayMillis, Precision.STANDARD);
   }
 }

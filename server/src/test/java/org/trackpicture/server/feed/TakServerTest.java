@@ -119,7 +119,7 @@ class TakServerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"8000, 8000", "60000, 15000"})
+  @CsvSource({"800, 800", "8000, 8000", "60000, 15000"})
   void laggingPostDelaysTheFirstPicture(long lagMillis, long delayMillis) throws Exception {
     post.lagMillis = lagMillis;
     try (Socket socket = connectClient()) {

@@ -1,0 +1,98 @@
+package org.trackpicture.core.track;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.Claim;
+import org.trackpicture.core.facts.SourceFacts;
+import org.trackpicture.core.facts.TrackFacts;
+
+/**
+ * What every output of a track carries. A track combines several sources' values, so the senior
+ * claim alone can be lower than the marking of the shown position or label.
+ *
+ * @param markings the distinct security markings, the most restrictive first
+ */
+public record Markings(List<String> markings, boolean isExercise) {
+  private static final Markings NONE = new Markings(List.of(), false);
+  private static final String SEPARATOR = " + ";
+  private static final Pattern SEPARATOR_PATTERN = Pattern.compile(SEPARATOR, Pattern.LITERAL);
+
+  /** In descending order. The empty text stands for a marking without a known classification. */
+  private static final List<String> LEVELS =
+      List.of("TOP SECRET", "SECRET", "CONFIDENTIAL", "RESTRICTED", "", "UNCLAS");
+
+  public static Markings fromAttributes(Attributes attributes) {
+    Set<String> stated = addMarking(Set.of(), attributes.values().marking());
+    List<Conflict> conflicts = attributes.view().conflicts();
+    for (int index = 0; index < conflicts.size(); index++) {
+      stated = addMarking(stated, conflicts.get(index).description().marking());
+    }
+    // A lapsed claim is no conflict, but the label that its source stated can still be shown.
+    TrackFacts facts = attributes.facts().explicitFacts();
+    for (int index = 0; index < facts.sources().size(); index++) {
+      SourceFacts source = facts.sources().get(index);
+      Claim claim = source.findClaim(Field.MARKING);
+      if (claim != null
+          && Field.isKnown(claim.value())
+          && claim.statedAtMillis() > facts.getDroppedAtMillis(source.scope())) {
+        stated = addMarking(stated, (String) claim.value());
+      }
+    }
+    boolean isExercise =
+        attributes.isExercise() || (!conflicts.isEmpty() && showsExerciseSource(attributes));
+    return stated.isEmpty() && !isExercise ? NONE : new Markings(sortMarkings(stated), isExercise);
+  }
+
+  /** Returns all markings as one text, or an empty one. */
+  public String formatMarkings() {
+    return markings.isEmpty() ? "" : String.join(SEPARATOR, markings);
+  }
+
+  private static Set<String> addMarking(Set<String> stated, @Nullable String marking) {
+    if (marking == null || stated.contains(marking)) {
+      return stated;
+    }
+    Set<String> extended = new HashSet<>(stated);
+    extended.add(marking);
+    return extended;
+  }
+
+  /** An output that has been read back states the joined text as one marking. */
+  private static List<String> sortMarkings(Set<String> stated) {
+    return stated.size() <= 1
+        ? List.copyOf(stated)
+        : stated.stream()
+            .flatMap(SEPARATOR_PATTERN::splitAsStream)
+            .distinct()
+            .sorted(
+                Comparator.comparingInt(Markings::getLevelIndex)
+                    .thenComparing(Comparator.naturalOrder()))
+            .toList();
+  }
+
+  private static int getLevelIndex(String marking) {
+    String text = marking.toUpperCase(Locale.ROOT);
+    return LEVELS.indexOf(
+        LEVELS.stream()
+            .filter(level -> !level.isEmpty() && text.contains(level))
+            .findFirst()
+            .orElse(""));
+  }
+
+  /** A simulated position is marked as such, but never disguises a real source's alert. */
+  private static boolean showsExerciseSource(Attributes attributes) {
+    List<String> exerciseSources =
+        attributes.view().conflicts().stream()
+            .filter(conflict -> Boolean.TRUE.equals(conflict.description().exercise()))
+            .map(Conflict::source)
+            .toList();
+    return attributes.isAlert()
+        ? attributes.alerts().stream().map(Alert::source).allMatch(exerciseSources::contains)
+        : exerciseSources.contains(attributes.getSourceName());
+  }
+}
