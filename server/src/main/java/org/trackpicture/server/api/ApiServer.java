@@ -140,7 +140,13 @@ public final class ApiServer implements AutoCloseable {
                 decisionClock)
             .getRoutes());
     routes.addAll(
-        new OutboxEndpoints(outbox, post, fanOut, accessControl.getAuditLog(), decisionClock)
+        new OutboxEndpoints(
+                outbox,
+                post,
+                fanOut,
+                accessControl.getAuditLog(),
+                decisionClock,
+                () -> !settings.peers().getRetiringPostNames().isEmpty())
             .getRoutes());
     routes.add(new DuplicatesEndpoint(duplicates).getRoute());
     routes.add(new DropSourceEndpoint(post, fanOut, accessControl.getAuditLog()).getRoute());

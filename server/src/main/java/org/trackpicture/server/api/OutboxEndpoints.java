@@ -7,13 +7,14 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
@@ -23,6 +24,7 @@ import org.trackpicture.server.outbox.ManualEntries;
 import org.trackpicture.server.outbox.Outbox;
 import org.trackpicture.server.outbox.OutboxEntry;
 import org.trackpicture.server.outbox.OutboxEntry.Status;
+import org.trackpicture.server.outbox.ProvisionalTime;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.ReportFields;
 import org.trackpicture.server.report.SensorReport;
@@ -39,9 +41,16 @@ final class OutboxEndpoints {
   private final FanOut fanOut;
   private final AuditLog auditLog;
   private final DecisionClock clock;
+  private final BooleanSupplier isRetired;
 
   OutboxEndpoints(
-      Outbox outbox, PostHandle post, FanOut fanOut, AuditLog auditLog, DecisionClock clock) {
+      Outbox outbox,
+      PostHandle post,
+      FanOut fanOut,
+      AuditLog auditLog,
+      DecisionClock clock,
+      BooleanSupplier isRetired) {
+    this.isRetired = isRetired;
     this.outbox = outbox;
     this.post = post;
     this.fanOut = fanOut;
@@ -77,6 +86,11 @@ final class OutboxEndpoints {
 
   /** The operation id is that of the same request to /v1/tracks, which can have been saved. */
   private void addEntry(Exchange exchange) {
+    if (isRetired.getAsBoolean()) {
+      throw new ProblemException(
+          HttpResponseStatus.SERVICE_UNAVAILABLE,
+          "this post is retired from the roster and can never submit an entry; send it to a member");
+    }
     String trackId = getTrackId(exchange);
     ObjectNode body = (ObjectNode) JsonBodies.parseObject(exchange.getBody(), ManualEntries.KEYS);
     String target = trackId + OperatorEndpoints.formatValues(body);
@@ -85,9 +99,15 @@ final class OutboxEndpoints {
     exchange.continueWhenDone(
         fanOut.findLastAmendment(trackId),
         shown -> {
-          long decidedAtMillis = clock.assignTime(trackId, operationId, timing, shown).millis();
+          ProvisionalTime acceptedAt = ProvisionalTime.readTime(post);
+          long decidedAtMillis =
+              acceptedAt == null
+                  ? clock.assignTime(trackId, operationId, timing, shown).millis()
+                  : selectProvisionalTime(trackId, timing, acceptedAt);
           SensorReport report = ManualEntries.parseReport(trackId, body, decidedAtMillis);
-          checkTime(report.observedAtMillis());
+          if (acceptedAt == null) {
+            checkTime(report.observedAtMillis());
+          }
           body.removeIf(value -> value.isNull());
           OutboxEntry entry =
               new OutboxEntry(
@@ -97,7 +117,9 @@ final class OutboxEndpoints {
                   operationId,
                   decidedAtMillis,
                   body.put("observed_at", report.observedAtMillis()),
-                  new OutboxEntry.Outcome(Status.WAITING));
+                  new OutboxEntry.Outcome(Status.WAITING),
+                  acceptedAt,
+                  timing.statedMillis() != null);
           changeOutbox(
               exchange,
               "outbox-add",
@@ -107,13 +129,18 @@ final class OutboxEndpoints {
         });
   }
 
+  /** The post's clock can be wrong, so it overrides neither a client's time nor an entry's. */
+  private long selectProvisionalTime(
+      String trackId, DecisionClock.Timing timing, ProvisionalTime acceptedAt) {
+    long earlierMillis = outbox.findEntry(trackId).map(OutboxEntry::decidedAtMillis).orElse(0L);
+    return Objects.requireNonNullElse(
+        timing.statedMillis(), Math.max(acceptedAt.clusterMillis(), earlierMillis + 1));
+  }
+
   /** A time in the future could have passed by the first attempt, and would then be accepted. */
   private void checkTime(long observedAtMillis) {
     long nowMillis = post.getClusterTimeMillis();
-    PostStatus status = post.getStatus();
-    // A recovering post can know only a lower bound of cluster time.
-    if (status.state() != PostStatus.State.RECOVERING
-        && observedAtMillis > nowMillis + ClusterSettings.MAX_FUTURE_MILLIS) {
+    if (observedAtMillis > nowMillis + ClusterSettings.MAX_FUTURE_MILLIS) {
       throw ProblemException.createBadRequest(
           "observed_at is " + (observedAtMillis - nowMillis) + " ms after cluster time");
     }
@@ -197,7 +224,11 @@ final class OutboxEndpoints {
   private static ProblemException createFullProblem() {
     return new ProblemException(
         HttpResponseStatus.INSUFFICIENT_STORAGE,
-        "the outbox has its maximum of " + Outbox.CAPACITY + " entries; cancel one first");
+        "the outbox has its maximum of "
+            + Outbox.CAPACITY
+            + " tracks or "
+            + Outbox.MAX_ENTRY_COUNT
+            + " entries; cancel one first");
   }
 
   private static ProblemException createMissingProblem(String trackId) {

@@ -29,7 +29,6 @@ import org.trackpicture.core.facts.TrackVersions;
 import org.trackpicture.core.merge.AliasRequests;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.post.UnsavedFactsExchange;
-import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -117,9 +116,14 @@ public final class LocalContacts {
     entries.forEach(entry -> queueInput(context -> applySharedFacts(senderId, entry, context)));
   }
 
-  /** Removes the facts of a manual entry that will never be submitted again. */
-  public void discardEntry(Request.ManualEntry entry) {
-    queueInput(context -> applyDiscard(entry, context));
+  /** Replaces the manual entries that the contact of {@code trackId} shows. */
+  public void replaceEntries(String trackId, List<Request> entries) {
+    queueInput(
+        context -> {
+          changeFacts(trackId, held -> held.retractManualFacts(context), context);
+          sharing.onChange(trackId);
+          entries.forEach(entry -> applyRequest(entry, new Result.Unknown(), context));
+        });
   }
 
   /** Returns whether an operator has dropped the contact of {@code pending} since. */
@@ -339,30 +343,6 @@ public final class LocalContacts {
               entry.replacesEarlier()
                   ? held.replaceFacts(senderId, facts, context)
                   : held.addFacts(senderId, facts, context),
-          context);
-    }
-  }
-
-  /** A drop also covers a request that is still waiting, but would end other sources' contacts. */
-  private void applyDiscard(Request.ManualEntry entry, EncodingContext context) {
-    String trackId = entry.trackId();
-    UnsavedFacts held = table.findFacts(trackId);
-    if (held == null) {
-      return;
-    }
-    UnsavedFacts retracted = held.retractManualFacts(context);
-    if (UnsavedFacts.isLive(savedStateFinder.apply(trackId))
-        || !retracted.facts().sources().isEmpty()) {
-      table.putFacts(retracted);
-      sharing.onChange(trackId);
-      changedIds.add(trackId);
-    } else {
-      addOwnFacts(
-          trackId,
-          RequestFacts.createFacts(
-              new Request.Drop(
-                  trackId, Request.NO_OPERATION_ID, entry.origin(), 0, Set.of(AlertKind.values())),
-              settings),
           context);
     }
   }

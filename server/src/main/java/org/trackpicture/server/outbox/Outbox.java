@@ -7,16 +7,18 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -35,15 +37,20 @@ import org.trackpicture.server.task.PeriodicTask;
 import org.trackpicture.server.task.TaskErrors;
 
 /**
- * Manual entries that the post submits once it can, one per track. Public methods are thread-safe.
- * Every change runs on the outbox's thread, and is on disk before it is visible.
+ * Manual entries that the post submits once it can, each as it was accepted. Callers see one
+ * summary per track. Public methods are thread-safe. Every change runs on the outbox's thread, and
+ * a caller's change is on disk before it is visible.
  *
  * <p>An entry is stored as unknown for the duration of each attempt. A cancellation therefore
  * succeeds only if no attempt can have been saved, also after a crash.
  */
 public final class Outbox implements AutoCloseable {
   public static final String FILE_NAME = "outbox";
+
+  /** The maximum number of tracks. */
   public static final int CAPACITY = 1_000;
+
+  public static final int MAX_ENTRY_COUNT = 10_000;
   private static final String CLIENT_ID = "outbox";
   private static final long ATTEMPT_INTERVAL_MILLIS = 500;
   private static final int TASK_QUEUE_CAPACITY = 4_096;
@@ -63,14 +70,17 @@ public final class Outbox implements AutoCloseable {
           new DefaultThreadFactory("outbox", true));
   private final PeriodicTask timer;
 
-  /** The entries that are no longer listed, so that a repeated request gets their result. */
+  /** Each track's last entry that is no longer listed. */
   private final Map<String, OutboxEntry> finishedEntriesById =
       Collections.synchronizedMap(new LruMap<>(CAPACITY));
 
-  private volatile Map<String, OutboxEntry> entriesById;
+  private final Map<String, OutboxEntry> summariesById = new ConcurrentHashMap<>();
 
   // Only the outbox's thread uses these.
-  private Set<OutboxEntry> sentEntries = Set.of();
+  private final Map<Long, OutboxEntry> finishedEntriesByOperationId = new LruMap<>(MAX_ENTRY_COUNT);
+  private final Map<String, TrackEntries> entriesById = new HashMap<>();
+  private Set<String> sentIds = Set.of();
+  private boolean isFileOutdated;
   private CompletableFuture<?> attempt = CompletableFuture.completedFuture(true);
 
   /** Reads {@code path} and starts the attempts. */
@@ -86,10 +96,8 @@ public final class Outbox implements AutoCloseable {
     this.contacts = contacts;
     this.accessControl = accessControl;
     file = new OutboxFile(path);
-    entriesById =
-        file.readEntries().stream()
-            .collect(Collectors.toUnmodifiableMap(OutboxEntry::trackId, Function.identity()));
-    getEntries().stream().filter(entry -> entry.status().needsAttempt()).forEach(this::showEntry);
+    file.readEntries().forEach(this::publishEntries);
+    entriesById.values().forEach(track -> showEntries(track.getPendingEntries()));
     timer =
         new PeriodicTask(
             "outbox-timer",
@@ -97,64 +105,83 @@ public final class Outbox implements AutoCloseable {
             () -> CompletableFuture.runAsync(this::startAttempt, executor).join());
   }
 
-  /** Returns the listed entries in the order of their decisions. */
+  /** Returns each track's summary, in the order of their decisions. */
   public List<OutboxEntry> getEntries() {
-    return sortEntries(entriesById);
+    return summariesById.values().stream()
+        .sorted(
+            Comparator.comparingLong(OutboxEntry::decidedAtMillis)
+                .thenComparing(OutboxEntry::trackId))
+        .toList();
   }
 
-  /** Returns the listed entry, or else the last finished one. */
+  /** Returns the track's summary, or else its last finished entry. */
   public Optional<OutboxEntry> findEntry(String trackId) {
-    return Optional.ofNullable(entriesById.get(trackId))
+    return Optional.ofNullable(summariesById.get(trackId))
         .or(() -> Optional.ofNullable(finishedEntriesById.get(trackId)));
   }
 
   /**
-   * Stores {@code entry}, or joins it with its track's unsaved one. Completes with the track's
-   * entry, with none if the outbox is full, or with an {@link UncheckedIOException}.
+   * Stores {@code entry} after the unsaved ones of its track, unless it is a repetition. Completes
+   * with the track's summary, with none if the outbox is full, or with an {@link
+   * UncheckedIOException}.
    */
   public CompletableFuture<Optional<OutboxEntry>> addEntry(OutboxEntry entry) {
+    String trackId = entry.trackId();
     return runAfterAttempt(
-        entry.trackId(),
+        trackId,
         () -> {
-          if (entriesById.size() >= CAPACITY && !entriesById.containsKey(entry.trackId())) {
-            return Optional.empty();
+          TrackEntries held = entriesById.get(trackId);
+          OutboxEntry finished = finishedEntriesByOperationId.get(entry.operationId());
+          if (finished != null) {
+            return Optional.of(finished);
           }
-          OutboxEntry joined =
-              findEntry(entry.trackId()).map(held -> held.joinEntry(entry)).orElse(entry);
-          if (joined.status().needsAttempt()) {
-            storeEntry(joined);
-            showEntry(joined);
+          if (held == null || !held.containsOperation(entry.operationId())) {
+            if ((held == null && entriesById.size() >= CAPACITY)
+                || entriesById.values().stream().mapToInt(track -> track.entries().size()).sum()
+                    >= MAX_ENTRY_COUNT) {
+              return Optional.empty();
+            }
+            storeEntries(held == null ? new TrackEntries(List.of(entry)) : held.addEntry(entry));
+            showEntries(List.of(entry));
           }
-          return Optional.of(joined);
+          return findEntry(trackId);
         });
   }
 
-  /** Cancels the entry unless it can have been saved. Completes with its new state. */
+  /** Cancels the track's entries unless one can have been saved. Completes with their new state. */
   public CompletableFuture<Optional<OutboxEntry>> cancelEntry(String trackId) {
     return runAfterAttempt(
         trackId,
-        () ->
-            findEntry(trackId)
-                .map(
-                    entry ->
-                        entry.status() == Status.WAITING || entry.status() == Status.REFUSED
-                            ? removeEntry(entry)
-                            : entry));
+        () -> {
+          TrackEntries held = entriesById.get(trackId);
+          if (held != null && held.createSummary().status() != Status.UNKNOWN) {
+            storeEntries(held.mapEntries(Outbox::markAsCancelled));
+            replaceContact(trackId, List.of());
+          }
+          return findEntry(trackId);
+        });
   }
 
-  /** Ends the attempts of an entry that precedes a drop, which its owner may never get. */
+  /** Ends the attempts of the entries that precede a drop, which their owner may never get. */
   public CompletableFuture<?> applyDrop(Request.Drop drop) {
-    if (!entriesById.containsKey(drop.trackId())) {
+    if (!summariesById.containsKey(drop.trackId())) {
       return CompletableFuture.completedFuture(true);
     }
-    return CompletableFuture.runAsync(
+    return runAfterAttempt(
+        drop.trackId(),
         () -> {
-          OutboxEntry entry = entriesById.get(drop.trackId());
-          if (entry != null && entry.decidedAtMillis() <= drop.origin().decidedAtMillis()) {
-            removeEntry(entry);
+          TrackEntries held = entriesById.get(drop.trackId());
+          if (held != null) {
+            storeEntries(
+                held.mapEntries(
+                    entry ->
+                        entry.decidedAtMillis() <= drop.origin().decidedAtMillis()
+                            ? markAsCancelled(entry)
+                            : entry));
+            replaceContact(drop.trackId(), List.of());
           }
-        },
-        executor);
+          return true;
+        });
   }
 
   @Override
@@ -173,93 +200,97 @@ public final class Outbox implements AutoCloseable {
     return CompletableFuture.completedFuture(true)
         .thenComposeAsync(
             started ->
-                sentEntries.stream().anyMatch(entry -> entry.trackId().equals(trackId))
+                sentIds.contains(trackId)
                     // The attempt completes on the outbox's thread, before the next one starts.
                     ? attempt.handle((unused, failure) -> task.get())
                     : CompletableFuture.completedFuture(task.get()),
             executor);
   }
 
-  private OutboxEntry removeEntry(OutboxEntry entry) {
-    OutboxEntry cancelled = entry.withOutcome(new Outcome(Status.CANCELLED));
-    storeEntry(cancelled);
-    contacts.discardEntry(entry.createRequest(settings.precision()));
-    return cancelled;
+  private static OutboxEntry markAsCancelled(OutboxEntry entry) {
+    return entry.withOutcome(new Outcome(Status.CANCELLED));
   }
 
-  private void showEntry(OutboxEntry entry) {
+  private List<Request> createRequests(List<OutboxEntry> entries) {
+    return entries.stream()
+        .<Request>map(entry -> entry.createRequest(settings.precision()))
+        .toList();
+  }
+
+  private void showEntries(List<OutboxEntry> entries) {
     contacts.addResults(
-        List.of(entry.createRequest(settings.precision())), List.of(new Result.Unknown()));
+        createRequests(entries), Collections.nCopies(entries.size(), new Result.Unknown()));
+  }
+
+  private void replaceContact(String trackId, List<OutboxEntry> entries) {
+    contacts.replaceEntries(trackId, createRequests(entries));
   }
 
   private void startAttempt() {
-    if (entriesById.isEmpty() || !attempt.isDone()) {
+    if (!attempt.isDone()) {
       return;
     }
+    for (TrackEntries track : List.copyOf(entriesById.values())) {
+      updateEntries(track, track.mapEntries(this::checkEntry));
+    }
     PostStatus status = post.getStatus();
-    List<OutboxEntry> dueEntries =
+    List<OutboxEntry> entries =
         getEntries().stream()
-            .filter(entry -> entry.status().needsAttempt() && mayReachOwner(entry, status))
+            .map(OutboxEntry::trackId)
+            .filter(id -> Refusals.mayReachOwner(status, settings.shardMap().getShard(id)))
+            .flatMap(id -> Objects.requireNonNull(entriesById.get(id)).getPendingEntries().stream())
             .toList();
-    Map<Boolean, List<OutboxEntry>> entriesByRevocation =
-        dueEntries.stream()
-            .collect(Collectors.partitioningBy(entry -> accessControl.isRevoked(entry.operator())));
-    for (OutboxEntry entry : entriesByRevocation.getOrDefault(true, List.of())) {
-      String detail = "credential " + entry.operator().id() + " is revoked";
-      applyResults(List.of(entry), List.of(new Result.Refused(RefusalReason.INVALID, detail)));
-    }
-    List<OutboxEntry> entries = entriesByRevocation.getOrDefault(false, List.of());
+    sentIds = entries.stream().map(OutboxEntry::trackId).collect(Collectors.toSet());
+    isFileOutdated |= !entries.isEmpty();
+    writeChanges();
     if (!entries.isEmpty()) {
-      submitEntries(entries);
+      attempt =
+          post.submitRequests(CLIENT_ID, createRequests(entries))
+              .thenAcceptAsync(
+                  results -> TaskErrors.runTask(() -> applyResults(entries, results)), executor);
     }
   }
 
-  private void submitEntries(List<OutboxEntry> entries) {
-    List<Request> requests =
-        entries.stream().<Request>map(entry -> entry.createRequest(settings.precision())).toList();
-    writeFile(entriesById, Set.copyOf(entries));
-    sentEntries = Set.copyOf(entries);
-    attempt =
-        post.submitRequests(CLIENT_ID, requests)
-            .thenAcceptAsync(
-                results -> TaskErrors.runTask(() -> applyResults(entries, results)), executor);
+  /** Applies what has become known since {@code entry} was accepted. */
+  private OutboxEntry checkEntry(OutboxEntry entry) {
+    if (!entry.status().needsAttempt()) {
+      return entry;
+    }
+    if (accessControl.isRevoked(entry.operator())) {
+      String detail = "credential " + entry.operator().id() + " is revoked";
+      return applyResult(entry, new Result.Refused(RefusalReason.INVALID, detail));
+    }
+    return entry.correctTimes(post);
   }
 
-  /** Spares a cut-off post the writes of attempts that it would refuse itself. */
-  private boolean mayReachOwner(OutboxEntry entry, PostStatus status) {
-    return switch (status.state()) {
-      case CONNECTED -> true;
-      case CUT_OFF ->
-          status.shards().get(settings.shardMap().getShard(entry.trackId())).ownerAlive();
-      case RECOVERING -> false;
-    };
-  }
-
+  /** No track has changed since the attempt began, so its pending entries are still these. */
   private void applyResults(List<OutboxEntry> entries, List<Result> results) {
-    sentEntries = Set.of();
-    Map<String, OutboxEntry> newEntriesById = new HashMap<>(entriesById);
+    IdentityHashMap<OutboxEntry, OutboxEntry> changedByEntry = new IdentityHashMap<>();
     for (int index = 0; index < entries.size(); index++) {
-      OutboxEntry entry = entries.get(index);
-      Result result = results.get(index);
-      OutboxEntry changed = entry.withOutcome(computeOutcome(entry, result));
-      if (!changed.status().needsAttempt()) {
-        accessControl
-            .getAuditLog()
-            .appendResult(
-                entry.operator(),
-                entry.remoteAddress(),
-                "outbox-submit",
-                entry.trackId() + " " + entry.values(),
-                result);
-      }
-      if (newEntriesById.replace(entry.trackId(), entry, changed)
-          && changed.status() == Status.REFUSED) {
-        contacts.discardEntry(entry.createRequest(settings.precision()));
-      }
+      changedByEntry.put(entries.get(index), applyResult(entries.get(index), results.get(index)));
     }
-    // If the write fails, the file still says unknown, which is true.
-    publishEntries(newEntriesById);
-    writeFile(newEntriesById, Set.of());
+    for (String trackId : sentIds) {
+      TrackEntries track = Objects.requireNonNull(entriesById.get(trackId));
+      updateEntries(track, track.mapEntries(entry -> changedByEntry.getOrDefault(entry, entry)));
+    }
+    sentIds = Set.of();
+    isFileOutdated = true;
+    writeChanges();
+  }
+
+  private OutboxEntry applyResult(OutboxEntry entry, Result result) {
+    OutboxEntry changed = entry.withOutcome(computeOutcome(entry, result));
+    if (!changed.status().needsAttempt()) {
+      accessControl
+          .getAuditLog()
+          .appendResult(
+              entry.operator(),
+              entry.remoteAddress(),
+              "outbox-submit",
+              entry.trackId() + " " + entry.values(),
+              result);
+    }
+    return changed;
   }
 
   private static Outcome computeOutcome(OutboxEntry entry, Result result) {
@@ -272,7 +303,8 @@ public final class Outbox implements AutoCloseable {
     if (!(result instanceof Result.Refused refused)) {
       return new Outcome(Status.UNKNOWN);
     }
-    if (Refusals.isTransient(refused.reason())) {
+    if (Refusals.isTransient(refused.reason())
+        || (entry.acceptedAt() != null && refused.reason() == RefusalReason.FUTURE_TIMESTAMP)) {
       return entry.outcome();
     }
     String suffix =
@@ -280,43 +312,68 @@ public final class Outbox implements AutoCloseable {
     return new Outcome(Status.REFUSED, refused.reason(), refused.detail() + suffix, 0);
   }
 
-  private void storeEntry(OutboxEntry entry) {
-    Map<String, OutboxEntry> newEntriesById = new HashMap<>(entriesById);
-    newEntriesById.put(entry.trackId(), entry);
-    writeFile(newEntriesById, sentEntries);
-    publishEntries(newEntriesById);
+  /** Makes a change that holds even if the disk is full. {@link #writeChanges} must follow. */
+  private void updateEntries(TrackEntries held, TrackEntries changed) {
+    if (changed.equals(held)) {
+      return;
+    }
+    publishEntries(changed);
+    isFileOutdated = true;
+    List<OutboxEntry> shownEntries = changed.getShownEntries();
+    if (!createRequests(shownEntries).equals(createRequests(held.getShownEntries()))) {
+      replaceContact(changed.getTrackId(), shownEntries);
+    }
   }
 
-  private void publishEntries(Map<String, OutboxEntry> newEntriesById) {
-    Map<String, OutboxEntry> listedEntriesById = new HashMap<>();
-    newEntriesById.forEach(
-        (trackId, entry) ->
-            (entry.status().isListed() ? listedEntriesById : finishedEntriesById)
-                .put(trackId, entry));
-    entriesById = listedEntriesById;
+  /** A post that cannot write still submits, and writes again at each further attempt. */
+  private void writeChanges() {
+    try {
+      if (isFileOutdated) {
+        writeFile(entriesById);
+      }
+    } catch (UncheckedIOException exception) {
+      if (!sentIds.isEmpty()) {
+        file.markAsOutdated();
+      }
+    }
   }
 
-  private void writeFile(Map<String, OutboxEntry> newEntriesById, Set<OutboxEntry> unknownEntries) {
+  private void storeEntries(TrackEntries track) {
+    Map<String, TrackEntries> newEntriesById = new HashMap<>(entriesById);
+    newEntriesById.put(track.getTrackId(), track);
+    writeFile(newEntriesById);
+    publishEntries(track);
+  }
+
+  private void publishEntries(TrackEntries track) {
+    for (OutboxEntry entry : track.entries()) {
+      if (!entry.status().isListed()) {
+        finishedEntriesByOperationId.put(entry.operationId(), entry);
+        finishedEntriesById.put(entry.trackId(), entry);
+      }
+    }
+    TrackEntries listed = track.findListedEntries();
+    entriesById.compute(track.getTrackId(), (id, held) -> listed);
+    summariesById.compute(
+        track.getTrackId(), (id, held) -> listed == null ? null : listed.createSummary());
+  }
+
+  private void writeFile(Map<String, TrackEntries> newEntriesById) {
     try {
       file.writeEntries(
-          sortEntries(newEntriesById).stream()
-              .filter(entry -> entry.status().isListed())
-              .map(
-                  entry ->
-                      unknownEntries.contains(entry)
-                          ? entry.withOutcome(new Outcome(Status.UNKNOWN))
-                          : entry)
+          newEntriesById.values().stream()
+              .map(track -> track.mapEntries(this::markIfSent).findListedEntries())
+              .filter(Objects::nonNull)
               .toList());
+      isFileOutdated = false;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
-  private static List<OutboxEntry> sortEntries(Map<String, OutboxEntry> entries) {
-    return entries.values().stream()
-        .sorted(
-            Comparator.comparingLong(OutboxEntry::decidedAtMillis)
-                .thenComparing(OutboxEntry::trackId))
-        .toList();
+  private OutboxEntry markIfSent(OutboxEntry entry) {
+    return sentIds.contains(entry.trackId()) && entry.status().needsAttempt()
+        ? entry.withOutcome(new Outcome(Status.UNKNOWN))
+        : entry;
   }
 }

@@ -2,17 +2,21 @@ package org.trackpicture.server.outbox;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.server.access.Credential;
+import org.trackpicture.server.post.PostHandle;
+import org.trackpicture.server.report.InvalidReportException;
 
 /**
- * A manual entry in the outbox. Its JSON form is a line of the outbox's file.
+ * A manual entry as the outbox has accepted it. Its JSON form is part of the outbox's file.
  *
  * @param values the members of the request's body, with {@code observed_at} in Unix milliseconds
+ * @param acceptedAt null if the post knew cluster time
+ * @param hasStatedTime whether {@code decidedAtMillis} is the client's
  */
 public record OutboxEntry(
     String trackId,
@@ -21,7 +25,9 @@ public record OutboxEntry(
     long operationId,
     long decidedAtMillis,
     ObjectNode values,
-    Outcome outcome) {
+    Outcome outcome,
+    @Nullable ProvisionalTime acceptedAt,
+    boolean hasStatedTime) {
   /** The lower-case names are public. */
   public enum Status {
     /** Every attempt so far was refused, for a transient reason. */
@@ -57,41 +63,83 @@ public record OutboxEntry(
 
   OutboxEntry withOutcome(Outcome newOutcome) {
     return new OutboxEntry(
-        trackId, operator, remoteAddress, operationId, decidedAtMillis, values, newOutcome);
+        trackId,
+        operator,
+        remoteAddress,
+        operationId,
+        decidedAtMillis,
+        values,
+        newOutcome,
+        acceptedAt,
+        hasStatedTime);
   }
 
-  /**
-   * Returns the track's entry once {@code added} has arrived. As at an owner, an identity that the
-   * later entry omits stays, and so does an alert.
-   */
-  OutboxEntry joinEntry(OutboxEntry added) {
-    if (added.operationId == operationId) {
-      return this;
-    }
-    boolean isAddedLater = added.decidedAtMillis >= decidedAtMillis;
-    if (!status().needsAttempt()) {
-      // A refused entry can be from a wrong clock, so it yields to every other decision.
-      return isAddedLater || status() == Status.REFUSED ? added : this;
-    }
-    OutboxEntry later = isAddedLater ? added : this;
-    OutboxEntry earlier = isAddedLater ? this : added;
-    ObjectNode joined = later.values.deepCopy();
-    earlier.values.deepCopy().retain(ManualEntries.IDENTITY_KEYS).forEachEntry(joined::putIfAbsent);
-    if (earlier.isAlert() && !later.isAlert()) {
-      joined.setAll(earlier.values.deepCopy().retain("cot_type", "valid_s"));
-    }
+  OutboxEntry withValues(ObjectNode newValues) {
+    return withTimes(decidedAtMillis, newValues, acceptedAt);
+  }
+
+  OutboxEntry withTimes(
+      long newDecidedAtMillis, ObjectNode newValues, @Nullable ProvisionalTime newAcceptedAt) {
     return new OutboxEntry(
         trackId,
-        later.operator,
-        later.remoteAddress,
-        later.operationId,
-        later.decidedAtMillis,
-        joined,
-        outcome);
+        operator,
+        remoteAddress,
+        operationId,
+        newDecidedAtMillis,
+        newValues,
+        outcome,
+        newAcceptedAt,
+        hasStatedTime);
   }
 
-  private boolean isAlert() {
-    return AlertKind.fromCotType(values.path("cot_type").asText()) != null;
+  long findObservedAtMillis() {
+    return values.path("observed_at").asLong();
+  }
+
+  /** Returns this entry with the times that it would have if the post's clock had been right. */
+  OutboxEntry correctTimes(PostHandle post) {
+    if (acceptedAt == null) {
+      return this;
+    }
+    boolean isFinal = ProvisionalTime.readTime(post) == null;
+    long correctionMillis = acceptedAt.computeCorrectionMillis(post);
+    ProvisionalTime corrected = acceptedAt.applyCorrection(correctionMillis);
+    long newDecidedAtMillis = decidedAtMillis;
+    long observedAtMillis = findObservedAtMillis();
+    if (correctionMillis != 0) {
+      if (!hasStatedTime) {
+        newDecidedAtMillis = corrected.clusterMillis();
+      } else if (acceptedAt.isByWrongClock(decidedAtMillis, correctionMillis)) {
+        newDecidedAtMillis += correctionMillis;
+      }
+      if (hasStatedTime || observedAtMillis == decidedAtMillis) {
+        observedAtMillis += newDecidedAtMillis - decidedAtMillis;
+      }
+    }
+    // The post has accepted these times without being able to check them.
+    long maxMillis = corrected.clusterMillis() + ClusterSettings.MAX_FUTURE_MILLIS;
+    if (isFinal && newDecidedAtMillis > maxMillis) {
+      newDecidedAtMillis = corrected.clusterMillis();
+    }
+    if (isFinal && observedAtMillis > maxMillis) {
+      observedAtMillis = newDecidedAtMillis;
+    }
+    return withTimes(
+        newDecidedAtMillis,
+        observedAtMillis == findObservedAtMillis()
+            ? values
+            : values.deepCopy().put("observed_at", observedAtMillis),
+        isFinal ? null : corrected);
+  }
+
+  /** Returns why {@link #createRequest} would fail, or null. */
+  @Nullable String findError() {
+    try {
+      ManualEntries.parseReport(trackId, values, decidedAtMillis);
+      return null;
+    } catch (InvalidReportException exception) {
+      return exception.getMessage();
+    }
   }
 
   /** Every attempt states the same time, so that a repetition changes nothing. */

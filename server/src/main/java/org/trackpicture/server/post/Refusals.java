@@ -1,5 +1,6 @@
 package org.trackpicture.server.post;
 
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Result;
 
@@ -13,6 +14,11 @@ public final class Refusals {
       case OWNER_UNREACHABLE, STANDBY_UNREACHABLE, RECOVERING, OVERLOADED -> true;
       default -> false;
     };
+  }
+
+  /** Returns false if the post would itself refuse a request for {@code shard}. */
+  public static boolean mayReachOwner(PostStatus status, int shard) {
+    return status.state() == PostStatus.State.CONNECTED || status.shards().get(shard).ownerAlive();
   }
 
   /** Returns whether a request with {@code result} can be unsaved although it is valid. */

@@ -2,6 +2,7 @@ package org.trackpicture.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.charset.StandardCharsets;
@@ -11,10 +12,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.facts.Sequencer;
+import org.trackpicture.core.ownership.ShardLog;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -183,6 +191,105 @@ class OutboxApiTest extends ApiFixture {
   }
 
   @Test
+  void correctionThatContradictsAnEntryIsSubmittedAfterIt() throws Exception {
+    addEntry("{\"lat\":54,\"lon\":18,\"cot_type\":\"a-f-G-U-C\"}", -2_000);
+    assertThat(addEntry(BODY, -1_000).text()).contains("waiting", "hostile").doesNotContain("a-f");
+    restartServer();
+
+    assertThat(submitEntries().attributes().getShownAffiliation()).isEqualTo(Affiliation.HOSTILE);
+    assertThat(post.requests).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "affiliation":"hostile","observed_at":1799999999000,"cot_type":"a-f-G-U-C" | HOSTILE
+          "cot_type":"a-f-G-U-C","observed_at":1799999999000,"affiliation":"hostile" | FRIEND
+          "cot_type":"a-h-A","observed_at":1799999999000,"domain":"land"             | HOSTILE
+          """)
+  void contradictoryLineOfTheLastReleaseGivesItsLaterValue(String values, Affiliation expected)
+      throws Exception {
+    storeLines(List.of(formatOldLine("kestrel/voice", "\"lat\":54,\"lon\":18," + values)));
+
+    assertThat(submitEntries().attributes().getShownAffiliation()).isEqualTo(expected);
+  }
+
+  @Test
+  void storedEntryThatCannotBeParsedIsRefusedAndBlocksNoOther() throws Exception {
+    storeLines(
+        List.of(
+            formatOldLine("other", "\"observed_at\":1799999999000,\"lat\":91,\"lon\":18"),
+            formatOldLine("kestrel/voice", "\"lat\":54,\"lon\":18")));
+
+    submitEntries();
+    assertThat(sendGet("/v1/outbox/other").text()).contains("refused", "invalid", "lat");
+    assertThat(sendRequest("DELETE", "/v1/outbox/other", "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void everyEntryReachesTheOwnerWithItsOwnTimes() throws Exception {
+    addEntry("{\"lat\":54,\"lon\":18,\"cot_type\":\"a-f-G-U-C\"}", -4_000);
+    addEntry("{\"lat\":54,\"lon\":18,\"cot_type\":\"b-a-o-tbl\"}", -3_000);
+    addEntry("{\"lat\":54,\"lon\":19,\"cot_type\":\"b-r-f-h-c\"}", -2_000);
+    addEntry("{\"lat\":54,\"lon\":17,\"observed_at\":1799999880000}", -1_000);
+    restartServer();
+
+    TrackState track = submitEntries();
+    assertThat(track.attributes().getShownAffiliation()).isEqualTo(Affiliation.FRIEND);
+    assertThat(track.attributes().alerts())
+        .extracting(alert -> alert.statedAtMillis() - FakePost.NOW_MILLIS)
+        .containsExactlyInAnyOrder(-3_000L, -2_000L);
+    assertThat(FakePost.SETTINGS.precision().toDegrees(track.observation().longitude()))
+        .isCloseTo(19, within(0.001));
+  }
+
+  @Test
+  void entryThatWasDecidedBeforeASavedOneIsSubmitted() throws Exception {
+    addEntry(BODY, 0);
+    submitEntries();
+
+    assertThat(
+            getStatusName(addEntry("{\"lat\":54,\"lon\":18,\"cot_type\":\"b-a-o-tbl\"}", -2_000)))
+        .isEqualTo("waiting");
+    assertThat(submitEntries().attributes().isAlert()).isTrue();
+  }
+
+  @Test
+  void fullDiskDelaysNoEntryAndAllowsNoFalseCancellation() throws Exception {
+    addEntry(BODY, 0);
+    Path obstacle = Files.createDirectory(directory.resolve(Outbox.FILE_NAME + ".tmp"));
+    submitEntries();
+
+    cutOffPost();
+    restartServer();
+    Files.delete(obstacle);
+    assertThat(sendRequest("DELETE", PATH, "").status()).isEqualTo(409);
+  }
+
+  /** The stated time is that of the wrong clock, of a right one, or absent. */
+  @ParameterizedTest
+  @CsvSource({"600000,600000", "600000,0", "600000,", "-600000,-600000", "-600000,0", "-600000,"})
+  void entryOfAPostWithAWrongClockIsSavedWithItsTrueTime(long errorMillis, Long statedMillis)
+      throws Exception {
+    addEntry(BODY.replace("hostile", "friend"), -20_000);
+    post.state = PostStatus.State.RECOVERING;
+    post.nowMillis = FakePost.NOW_MILLIS + errorMillis;
+    post.stateSinceMillis = post.nowMillis - 3_000;
+    Response response =
+        statedMillis == null ? sendRequest("PUT", PATH, BODY) : addEntry(BODY, statedMillis);
+    assertThat(getStatusName(response)).isEqualTo("waiting");
+
+    post.nowMillis = FakePost.NOW_MILLIS;
+    TrackState track = submitEntries();
+    assertThat(track.attributes().getShownAffiliation()).isEqualTo(Affiliation.HOSTILE);
+    assertThat(track.attributes().lineage().enteredAtMillis()).isEqualTo(FakePost.NOW_MILLIS);
+    assertThat(FakePost.SETTINGS.precision().toMillis(track.observation().time()))
+        .isEqualTo(FakePost.NOW_MILLIS);
+  }
+
+  @Test
   void entryOfARevokedCredentialIsNeverSubmitted() throws Exception {
     token = "secret-operator";
     addEntry(BODY, 0);
@@ -205,8 +312,11 @@ class OutboxApiTest extends ApiFixture {
   @Test
   void fullOutboxRefusesANewIdAndKeepsItsEntries() throws Exception {
     post.state = PostStatus.State.RECOVERING;
-    sendRequest("PUT", PATH + 0, BODY);
-    copyStoredEntry(Outbox.CAPACITY - 1);
+    // Adding each entry would take a minute on a busy machine.
+    storeLines(
+        IntStream.range(0, Outbox.CAPACITY - 1)
+            .mapToObj(index -> formatOldLine("kestrel/voice" + index, "\"lat\":54,\"lon\":18"))
+            .toList());
     assertThat(sendRequest("PUT", PATH + "-last", BODY).status()).isEqualTo(200);
     assertThat(addEntry(BODY, 0).status()).isEqualTo(507);
     assertThat(sendRequest("PUT", PATH + 0, BODY).status()).isEqualTo(200);
@@ -232,22 +342,37 @@ class OutboxApiTest extends ApiFixture {
     assertThat(directory.resolve("outbox.corrupt")).content().contains("voice2");
   }
 
-  /**
-   * Restarts with {@code entryCount} copies of the only entry. Adding each would take a minute on a
-   * busy machine.
-   */
-  private void copyStoredEntry(int entryCount) throws Exception {
-    Path file = directory.resolve(Outbox.FILE_NAME);
-    String json = Files.readString(file).strip().split(" ", 2)[1];
+  /** Returns a line as release 0.4.0 writes it, without its checksum. */
+  private static String formatOldLine(String trackId, String values) {
+    return """
+        {"track_id":"%s","operator":{"id":"operator-1","role":"OPERATOR"},"remote_address":"",\
+        "operation_id":1,"decided_at_millis":1799999999000,"values":{%s},\
+        "outcome":{"status":"WAITING","reason":null,"detail":null,"version":0}}"""
+        .formatted(trackId, values);
+  }
+
+  /** Restarts with these lines in the outbox's file. */
+  private void storeLines(List<String> jsonLines) throws Exception {
     List<String> lines = new ArrayList<>();
-    for (int index = 0; index < entryCount; index++) {
-      String copy = json.replace("voice0", "voice" + index);
+    for (String json : jsonLines) {
       CRC32C checksum = new CRC32C();
-      checksum.update(copy.getBytes(StandardCharsets.UTF_8));
-      lines.add(Long.toHexString(checksum.getValue()) + " " + copy);
+      checksum.update(json.getBytes(StandardCharsets.UTF_8));
+      lines.add(Long.toHexString(checksum.getValue()) + " " + json);
     }
-    Files.write(file, lines);
+    Files.write(directory.resolve(Outbox.FILE_NAME), lines);
     restartServer();
+  }
+
+  /** Reconnects the post, and returns what an owner makes of the requests that it gets. */
+  private TrackState submitEntries() {
+    reconnectPost(null);
+    FakePost.waitUntil(
+        () -> !outbox.findEntry("kestrel/voice").orElseThrow().status().needsAttempt());
+    ShardLog log = new ShardLog();
+    Sequencer sequencer =
+        new Sequencer(FakePost.SETTINGS, log, 1, 0, () -> 1_000, new ObservationHistory());
+    post.requests.forEach(request -> sequencer.sequenceRequest(request, FakePost.NOW_MILLIS));
+    return log.getTrack("kestrel/voice");
   }
 
   private Response addEntry(String body, long offsetMillis) throws Exception {
