@@ -151,6 +151,35 @@ class PostProcessIT {
   }
 
   @Test
+  void startThatFailsWithAnUncheckedErrorExitsWithStatusOne() throws Exception {
+    try (InstalledArchive archive = new InstalledArchive(directory)) {
+      Files.writeString(
+          directory.resolve("roster.toml"),
+          "[[post]]\nname = 'kestrel'\nhost = '127.0.0.1'\npeer_port = %d\nhttp_port = %d\n"
+                  .formatted(archive.allocatePort(), archive.allocatePort())
+              + "[[post]]\nname = 'osprey'\nhost = '127.0.0.1'\npeer_port = %d\nhttp_port = %d\n"
+                  .formatted(archive.allocatePort(), archive.allocatePort()));
+      archive.runSuccessfully("init --dir brigade --roster roster.toml");
+      // A damaged copy of the revocations is ignored, and does not end the start.
+      Files.writeString(directory.resolve("brigade/posts/kestrel/kestrel.revocations"), "null");
+
+      InstalledArchive.Outcome outcome =
+          archive.awaitOutcome(
+              archive.startProcess(
+                  List.of(
+                      "env",
+                      "TRACKPICTURE_JAVA_OPTS=-Djava.nio.channels.spi.SelectorProvider=Missing",
+                      "bin/trackpicture",
+                      "post",
+                      "--config",
+                      "brigade/posts/kestrel/post.toml")));
+
+      assertThat(outcome.output()).contains("internal error", "Missing");
+      assertThat(outcome.exitStatus()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void postIgnoresSighup() throws Exception {
     try (InstalledArchive archive = new InstalledArchive(directory)) {
       InstalledCluster cluster = new InstalledCluster(archive, directory, Map.of());

@@ -12,6 +12,7 @@ import org.trackpicture.core.wire.Signed;
  * @param maxTrackCount the number of tracks and tombstones that fit its heap
  * @param newestClusterVersion its build's {@link ClusterVersions#NEWEST}
  * @param bearer the index of its current bearer
+ * @param hiddenWeight at least the {@code TrackWeight} of the hidden facts of the shards it owns
  */
 public record Announcement(
     long incarnationNumber,
@@ -26,7 +27,8 @@ public record Announcement(
     int maxTrackCount,
     Measurements measurements,
     int newestClusterVersion,
-    int bearer) {
+    int bearer,
+    int hiddenWeight) {
 
   /** Returns whether {@code other} qualifies its post for the same roles. */
   boolean hasSameEligibility(Announcement other) {

@@ -71,16 +71,22 @@ public final class Membership implements ClusterView {
     planner.refreshPlan();
   }
 
-  /** Every post holds every track, so the smallest announced capacity limits the picture. */
+  /**
+   * Every post holds every track, and can become a member of every shard. The smallest announced
+   * capacity therefore limits the picture and all hidden facts together.
+   */
   public void refreshFreeTrackCount(int heldTrackCount) {
     int maxTrackCount = Integer.MAX_VALUE;
+    int hiddenWeight = 0;
     for (RosterPost post : getRoster().posts()) {
       Announcement announcement = getAnnouncement(post.id());
       if (announcement != null && !post.retired()) {
         maxTrackCount = Math.min(maxTrackCount, announcement.maxTrackCount());
+        // The successors of a lost owner announce its facts.
+        hiddenWeight += isReachable(post.id()) ? announcement.hiddenWeight() : 0;
       }
     }
-    freeTrackCount = maxTrackCount - heldTrackCount;
+    freeTrackCount = maxTrackCount - heldTrackCount - hiddenWeight;
   }
 
   /** Takes {@code storedMillis} as a lower bound of cluster time, until other clocks are heard. */

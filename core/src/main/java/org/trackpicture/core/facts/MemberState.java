@@ -9,15 +9,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.ShardRecord.AgreeingSource;
 import org.trackpicture.core.facts.ShardRecord.CollectedId;
 import org.trackpicture.core.facts.ShardRecord.Floors;
 import org.trackpicture.core.facts.ShardRecord.HiddenFacts;
 import org.trackpicture.core.facts.ShardRecord.Relocation;
 import org.trackpicture.core.facts.ShardRecord.Restatement;
 import org.trackpicture.core.facts.ShardRecord.StoredKey;
+import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.track.TrackWeight;
 import org.trackpicture.core.wire.Hashes;
 
 /** What the {@link ShardRecord}s of one shard add up to. */
@@ -39,6 +44,7 @@ public final class MemberState {
 
   private final CollectedIds collectedIds = new CollectedIds();
   private Floors floors = NO_FLOORS;
+  private int hiddenWeight;
 
   /** Returns all facts of the track whose latest version is {@code version}. */
   public TrackFacts getFacts(TrackState version, Precision precision) {
@@ -58,15 +64,25 @@ public final class MemberState {
     return hiddenFactsById.isEmpty() ? null : hiddenFactsById.get(trackId);
   }
 
-  void setHiddenFacts(String trackId, @Nullable StoredFacts facts) {
-    if (facts == null) {
-      if (hiddenFactsById.remove(trackId) != null) {
-        hiddenIdsByHash.computeIfPresent(
-            hashId(trackId), (hash, ids) -> ids.remove(trackId) && ids.isEmpty() ? null : ids);
-      }
-    } else if (hiddenFactsById.put(trackId, facts) == null) {
+  public void setHiddenFacts(String trackId, @Nullable StoredFacts facts) {
+    StoredFacts replaced =
+        facts == null ? hiddenFactsById.remove(trackId) : hiddenFactsById.put(trackId, facts);
+    hiddenWeight += computeWeight(facts) - computeWeight(replaced);
+    if (facts == null && replaced != null) {
+      hiddenIdsByHash.computeIfPresent(
+          hashId(trackId), (hash, ids) -> ids.remove(trackId) && ids.isEmpty() ? null : ids);
+    } else if (facts != null && replaced == null) {
       hiddenIdsByHash.computeIfAbsent(hashId(trackId), hash -> new ArrayList<>(1)).add(trackId);
     }
+  }
+
+  private static int computeWeight(@Nullable StoredFacts facts) {
+    return facts == null ? 0 : TrackWeight.computeFactsWeight(facts.explicitFacts());
+  }
+
+  /** Returns the total {@link TrackWeight} of the hidden facts. */
+  public int getHiddenWeight() {
+    return hiddenWeight;
   }
 
   private static int hashId(String trackId) {
@@ -139,6 +155,11 @@ public final class MemberState {
         setHiddenFacts(
             version.id(), restateClaims(getHiddenFacts(version.id()), version, List.of(change)));
       }
+    } else if (record instanceof AgreeingSource added) {
+      TrackState version = findTrack.apply(added.trackId());
+      if (version != null) {
+        setHiddenFacts(version.id(), addSource(getHiddenFacts(version.id()), version, added));
+      }
     } else if (record instanceof Relocation relocation) {
       relocationsById.put(relocation.trackId(), relocation);
     } else if (record instanceof StoredKey key) {
@@ -149,6 +170,24 @@ public final class MemberState {
     } else if (record instanceof Floors newFloors) {
       floors = newFloors;
     }
+  }
+
+  static StoredFacts addSource(
+      @Nullable StoredFacts hidden, TrackState version, AgreeingSource added) {
+    Description shown = version.attributes().values();
+    // A view omits an unknown affiliation, which the type of most CoT reports states.
+    Description values =
+        shown.affiliation() != null
+            ? shown
+            : shown.withValue(Field.AFFILIATION, Affiliation.UNKNOWN);
+    List<Claim> claims =
+        Claim.createClaims(values, added.timeMillis()).stream()
+            .filter(claim -> (added.fieldMask() & claim.field().getBit()) != 0)
+            .toList();
+    StoredFacts base = Objects.requireNonNullElse(hidden, version.attributes().facts());
+    return StoredFacts.of(
+        base.facts().joinFacts(TrackFacts.ofSource(added.source(), added.timeMillis(), claims)),
+        base.observationTime());
   }
 
   /** The result still implies the moves of the reporting source since the stored facts. */

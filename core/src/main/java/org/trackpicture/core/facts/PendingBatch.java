@@ -10,6 +10,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterVersions;
+import org.trackpicture.core.facts.ShardRecord.AgreeingSource;
 import org.trackpicture.core.facts.ShardRecord.Effect;
 import org.trackpicture.core.facts.ShardRecord.HiddenFacts;
 import org.trackpicture.core.facts.ShardRecord.Restatement;
@@ -23,6 +25,10 @@ import org.trackpicture.core.track.TrackState;
 final class PendingBatch {
   final ShardLog log;
   final MemberState memberState;
+
+  /** That of the owner's grant. */
+  int clusterVersion = ClusterVersions.NEWEST;
+
   private final Precision precision;
   private List<TrackState> states = new ArrayList<>();
   private List<TrackState> replacedStates = new ArrayList<>();
@@ -178,15 +184,40 @@ final class PendingBatch {
       addRecord(new HiddenFacts(version.id(), null));
       return;
     }
+    List<AgreeingSource> additions = findAdditions(version.id(), implied, facts);
+    StoredFacts extended = logged;
+    for (AgreeingSource added : additions) {
+      extended = MemberState.addSource(extended, version, added);
+    }
+    if (!additions.isEmpty()) {
+      implied = MemberState.expandFacts(extended, version, precision);
+    }
     List<Restatement> restatements =
         findRestatements(version.id(), implied.sources(), facts.sources());
-    StoredFacts restated = MemberState.restateClaims(logged, version, restatements);
-    if (!restatements.isEmpty()
+    StoredFacts restated = MemberState.restateClaims(extended, version, restatements);
+    if (additions.size() + restatements.size() > 0
         && facts.equals(MemberState.expandFacts(restated, version, precision))) {
+      additions.forEach(this::addRecord);
       restatements.forEach(change -> addRecord(memberState.shortenId(change)));
     } else {
       addRecord(new HiddenFacts(version.id(), StoredFacts.fromFacts(facts, version)));
     }
+  }
+
+  /** The caller checks whether the new sources really agree. */
+  private List<AgreeingSource> findAdditions(String trackId, TrackFacts before, TrackFacts after) {
+    if (clusterVersion < ClusterVersions.V8 || after.sources().size() <= before.sources().size()) {
+      return List.of();
+    }
+    List<AgreeingSource> additions = new ArrayList<>();
+    for (SourceFacts source : after.sources()) {
+      long timeMillis = source.lastReportAtMillis();
+      if (before.findSource(source.source()) == null) {
+        additions.add(
+            new AgreeingSource(trackId, source.source(), source.getFieldMask(timeMillis), timeMillis));
+      }
+    }
+    return additions;
   }
 
   private static List<Restatement> findRestatements(

@@ -72,6 +72,10 @@ final class PositionRules {
     reportingSources = new ReportingSources(precision);
   }
 
+  void onRefused(TrackState held) {
+    reportingSources.retainSources(held.id(), batch.getFacts(held));
+  }
+
   void onDropped(String trackId) {
     hysteresis.removeTrack(trackId);
     reportingSources.removeTrack(trackId);

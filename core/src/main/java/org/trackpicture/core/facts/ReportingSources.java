@@ -81,6 +81,16 @@ final class ReportingSources {
     historiesByTrack.remove(trackId);
   }
 
+  /** Forgets the sources of a track that {@code facts} lack, because the owner has refused them. */
+  void retainSources(String trackId, TrackFacts facts) {
+    historiesByTrack.computeIfPresent(
+        trackId,
+        (id, histories) -> {
+          boolean hasRemoved = histories.keySet().removeIf(name -> facts.findSource(name) == null);
+          return hasRemoved && histories.size() <= 1 ? null : histories;
+        });
+  }
+
   /** Learns from {@code report}, whether or not it moves the track. */
   void addReport(TrackState held, Request.Report report) {
     String reportingSource = held.attributes().source();

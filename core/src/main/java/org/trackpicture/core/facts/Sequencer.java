@@ -82,8 +82,9 @@ public final class Sequencer {
     merges = new MergeSequencer(settings, admission, versions);
   }
 
-  public void setEpoch(int newEpoch) {
+  public void setEpoch(int newEpoch, int clusterVersion) {
     versions.epoch = newEpoch;
+    batch.clusterVersion = clusterVersion;
   }
 
   /** Returns the result that holds once the log is saved, with a {@code savedAtMillis} of 0. */

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.core.wire.Interned;
 import org.trackpicture.core.wire.OneOf;
 
 /**
@@ -17,7 +18,8 @@ import org.trackpicture.core.wire.OneOf;
   ShardRecord.StoredKey.class,
   ShardRecord.CollectedId.class,
   ShardRecord.Floors.class,
-  ShardRecord.Effect.class
+  ShardRecord.Effect.class,
+  ShardRecord.AgreeingSource.class
 })
 public sealed interface ShardRecord {
   /**
@@ -40,6 +42,13 @@ public sealed interface ShardRecord {
       return new Restatement("", hash, sourceIndex, fieldMask, timeMillis, isReport);
     }
   }
+
+  /**
+   * A further source, whose first report states the shown values of {@code fieldMask}. It is never
+   * part of a snapshot, and exists from cluster version 8.
+   */
+  record AgreeingSource(String trackId, @Interned String source, int fieldMask, long timeMillis)
+      implements ShardRecord {}
 
   /**
    * Consecutive reports that agree with each other, but not with the position at {@code heldTime}.

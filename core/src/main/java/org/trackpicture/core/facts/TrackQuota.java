@@ -32,6 +32,9 @@ final class TrackQuota {
   /** Covers a radar's scan while a shard refuses its part of 20,000 new ids a second. */
   private static final int MAX_REFUSED_ID_COUNT = 16_384;
 
+  /** The weight by which alerts can exceed the picture's limit. It takes about 16 MiB. */
+  private static final int ALERT_RESERVE_WEIGHT = 16_384;
+
   /** One source's tracks whose second report is overdue. */
   private static final class SingleReportTracks {
     private int liveCount;
@@ -94,7 +97,7 @@ final class TrackQuota {
     }
     long siblingCount = settings.shardMap().getSiblingShardCount(track.id());
     long freeInShard = (long) settings.maxTracksPerShard() - log.getTracks().size();
-    long freeInPicture = freePictureTrackCount.getAsInt();
+    long freeInPicture = getFreeWeight(track);
     if (freeInShard <= 0) {
       return RefusalDetail.Template.SHARD_FULL;
     }
@@ -114,15 +117,31 @@ final class TrackQuota {
         : null;
   }
 
-  /** Returns the limit that the longer texts of {@code contents} would exceed, or null. */
-  RefusalDetail.@Nullable Template findExceededGrowthLimit(TrackState held, TrackState contents) {
-    if (TrackWeight.computeGrowth(held, contents) <= 0) {
+  /**
+   * Returns the limit that the longer texts of {@code contents}, or its further {@code facts}, would
+   * exceed, or null. A change that ends a track or an alert exceeds none.
+   */
+  RefusalDetail.@Nullable Template findExceededGrowthLimit(
+      TrackState held, TrackState contents, TrackFacts facts) {
+    if ((contents.dropped() && !held.dropped())
+        || contents.attributes().alerts().size() < held.attributes().alerts().size()) {
       return null;
     }
-    int freeCount = freePictureTrackCount.getAsInt();
-    return freeCount <= 0
+    long freeWeight = getFreeWeight(contents);
+    boolean isHeavier = TrackWeight.computeGrowth(held, contents) > 0;
+    if (freeWeight > 0) {
+      return isHeavier ? findExceededShare(held, freeWeight) : null;
+    }
+    TrackFacts heldFacts = log.getMemberState().getFacts(held, settings.precision());
+    return isHeavier
+            || TrackWeight.computeFactsWeight(facts) > TrackWeight.computeFactsWeight(heldFacts)
         ? RefusalDetail.Template.PICTURE_FULL
-        : findExceededShare(held, freeCount);
+        : null;
+  }
+
+  private long getFreeWeight(TrackState contents) {
+    return (long) freePictureTrackCount.getAsInt()
+        + (contents.attributes().isAlert() ? ALERT_RESERVE_WEIGHT : 0);
   }
 
   /**

@@ -36,12 +36,15 @@ final class VersionWriter {
     RefusalDetail.Template limit =
         held == null
             ? quota.findExceededLimit(contents, clusterTimeMillis)
-            : quota.findExceededGrowthLimit(held, contents);
+            : quota.findExceededGrowthLimit(held, contents, facts);
     // An operator's amendment passes even then.
     if (limit != null
         && (held == null
             || held.dropped()
             || contents.attributes().decisions().equals(held.attributes().decisions()))) {
+      if (held != null) {
+        admission.positionRules.onRefused(held);
+      }
       return limit.createRefusal(RefusalReason.OVERLOADED);
     }
     batch.setFacts(contents, facts);

@@ -40,6 +40,13 @@ final class OwnerRole {
   private static final int REPLACEMENT_UPDATES_PER_KBPS = 16;
 
   private static final int MAX_UNSAVED_UPDATE_COUNT = 200_000;
+
+  /**
+   * The time that a link may need for the unsaved bytes of all shards. Urgent requests may fill
+   * twice as much, which still leaves them time for their result.
+   */
+  private static final long MAX_BACKLOG_MILLIS = 1_500;
+
   private static final long MAX_EXPIRY_INTERVAL_MILLIS = 10_000;
 
   private record PendingResults(
@@ -108,7 +115,7 @@ final class OwnerRole {
       List<Incarnation> previousStandbys) {
     grant = newGrant;
     stream.sendStart(grant, logEpoch, standbysAtEnd, previousStandbys);
-    sequencer.setEpoch(grant.epoch());
+    sequencer.setEpoch(grant.epoch(), grant.clusterVersion());
     sequencer.resendTables();
     stoppedAtMillis = 0;
   }
@@ -210,6 +217,7 @@ final class OwnerRole {
         && (lastCommit == null || position.isAfter(lastCommit.position()))) {
       lastCommit = commit;
       backlogStartIndex = position.index();
+      stream.getUnsavedBytes().releaseBatches(position.index());
       releaseResults();
     }
   }
@@ -222,6 +230,7 @@ final class OwnerRole {
           .accept(Collections.nCopies(pending.results().size(), new Result.Unknown()));
     }
     pendingResults.clear();
+    stream.getUnsavedBytes().releaseBatches(Long.MAX_VALUE);
   }
 
   private void releaseResults() {
@@ -258,9 +267,14 @@ final class OwnerRole {
             && !storedLog.getRecentUpdates().isComplete(clock.getMonotonicMillis());
     long clusterTimeMillis = membership.getClusterTimeMillis();
     long startIndex = storedLog.getLog().getIndex();
+    long backlogMillis = stream.getUnsavedBytes().getBacklogMillis(grant.getMemberIds());
     boolean mustWait = false;
     for (Request request : submitted.requests()) {
       Result.Saved earlier = earlierResults.isEmpty() ? null : earlierResults.remove(request);
+      if (earlier == null && exceedsBacklog(request, backlogMillis)) {
+        results.add(UNSAVED_BACKLOG.createRefusal(OVERLOADED, grant.shard(), getUnsavedCount()));
+        continue;
+      }
       Result result =
           earlier != null ? earlier : sequencer.sequenceRequest(request, clusterTimeMillis);
       // What an earlier epoch has saved need not wait for the first commit of this one.
@@ -279,6 +293,26 @@ final class OwnerRole {
       unflushedTags.add(submitted.tag());
     }
     return mustWait;
+  }
+
+  private boolean exceedsBacklog(Request request, long backlogMillis) {
+    long limitMillis = isReplacingStandby ? 2 * MAX_BACKLOG_MILLIS : MAX_BACKLOG_MILLIS;
+    return backlogMillis > limitMillis && (backlogMillis > 2 * limitMillis || !isUrgent(request));
+  }
+
+  /** A beacon's repetition of an alert that its track shows is not urgent. */
+  private boolean isUrgent(Request request) {
+    if (request instanceof Request.Report report) {
+      TrackState held = report.isAlert() ? storedLog.getLog().getTrack(report.trackId()) : null;
+      return report.isAlert()
+          && (held == null
+              || held.dropped()
+              || held.attributes().alerts().stream()
+                  .noneMatch(alert -> alert.cotType().equals(report.description().cotType())));
+    }
+    return request instanceof Request.Facts submitted
+        ? !submitted.facts().events().isEmpty()
+        : !(request instanceof Request.Naming);
   }
 
   void flushChanges() {

@@ -124,6 +124,14 @@ public final class Ownership {
     return factory.getCleanStops();
   }
 
+  /** Returns the total weight of the hidden facts of the shards that this post owns. */
+  public int getOwnedHiddenWeight() {
+    return groupMembers.stream()
+        .filter(member -> member.getOwnerRole() != null)
+        .mapToInt(member -> member.getStoredLog().getLog().getMemberState().getHiddenWeight())
+        .sum();
+  }
+
   public boolean holdsRole() {
     return !groupMembers.isEmpty();
   }

@@ -37,6 +37,7 @@ public final class OwnershipFactory {
   private final Placement placement;
   private final PartnerMonitor partnerMonitor;
   private final TransferPacer pacer;
+  private final UnsavedBytes unsavedBytes;
 
   public OwnershipFactory(
       Clock clock,
@@ -74,6 +75,7 @@ public final class OwnershipFactory {
             dissemination.getRelaySelector()::predictRelayId);
 
     pacer = new TransferPacer(clock, links, membership);
+    unsavedBytes = new UnsavedBytes(membership::getLinkKbps);
   }
 
   public Ownership createOwnership(GrantTable grants, Consumer<Request> resubmitter) {
@@ -103,7 +105,7 @@ public final class OwnershipFactory {
   OwnerRole createOwnerRole(
       StoredLog storedLog, ShardSender sender, CandidateCopies copies, Grant grant) {
     StandbyStream stream =
-        new StandbyStream(background, settings.precision(), messenger, logs, storedLog, sender);
+        new StandbyStream(background, settings.precision(), messenger, logs, storedLog, sender, unsavedBytes.createAccount());
     ObservationHistory history = getObservationHistory();
     return new OwnerRole(
         clock, settings, links, membership, logs, history, storedLog, stream, copies, grant);

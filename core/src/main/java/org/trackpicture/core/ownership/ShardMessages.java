@@ -92,6 +92,18 @@ final class ShardMessages {
       return getLastEntry().end().epoch();
     }
 
+    /** Returns the size of the frames and the records. */
+    int countBytes() {
+      int byteCount =
+          records.isEmpty()
+              ? 0
+              : ByteWriter.encode(writer -> ShardRecords.writeRecords(records, writer)).length;
+      for (LogEntry entry : entries) {
+        byteCount += entry.frame().length;
+      }
+      return byteCount;
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
       ShardRecords.writeRecords(

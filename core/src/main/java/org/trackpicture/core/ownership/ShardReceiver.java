@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.codec.HiddenFactsCoder;
 import org.trackpicture.core.codec.TrackDecoder;
 import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
@@ -50,6 +51,7 @@ final class ShardReceiver {
     // These belong to the task queue.
     private ShardLog log = new ShardLog();
     private @Nullable TrackDecoder chunkDecoder;
+    private @Nullable HiddenFactsCoder factsCoder;
     private int stateCount;
 
     private Transfer(int senderId, TransferStart start) {
@@ -66,10 +68,26 @@ final class ShardReceiver {
         LogBatch batch = LogBatch.decompressBatch(chunk.batch(), chunkDecoder);
         log.applyBatch(batch);
         stateCount += batch.states().size();
+        boolean hasFacts = chunk.hiddenFacts().length > 0;
+        if (factsCoder == null
+            && (hasFacts || chunk.isLast())
+            && chunk.digest() != TransferChunk.computeDigest(log.getTracks())) {
+          return false;
+        }
+        if (hasFacts) {
+          applyHiddenFacts(chunk.hiddenFacts());
+        }
       } catch (MalformedDataException exception) {
         return false;
       }
-      return !chunk.isLast() || chunk.digest() == TransferChunk.computeDigest(log.getTracks());
+      return true;
+    }
+
+    private void applyHiddenFacts(byte[] part) {
+      if (factsCoder == null) {
+        factsCoder = new HiddenFactsCoder(settings.precision(), log.getTracks());
+      }
+      factsCoder.decodePart(part, log.getMemberState()::setHiddenFacts);
     }
   }
 
@@ -204,6 +222,7 @@ final class ShardReceiver {
     transfer.isComplete = true;
     transfer.log = new ShardLog();
     transfer.chunkDecoder = null;
+    transfer.factsCoder = null;
     TransferStart start = transfer.start;
     if (start.startsEpoch()) {
       transfersBySender.remove(transfer.senderId);

@@ -38,50 +38,6 @@ final class ShardSender {
   /** The log to send, which is a prefix of the sequence of {@code position}'s epoch. */
   record Source(LogPosition position, LogBatch snapshot, List<LogEntry> tail) {}
 
-  /** The chunks of one attempt. It belongs to the background while a chunk is encoded. */
-  private static final class Chunks {
-    private final TransferStart start;
-    private final LogBatch changes;
-    private final SnapshotParts parts;
-    private final TrackEncoder encoder;
-    private final long digest;
-
-    private Chunks(
-        TransferStart start, LogBatch snapshot, List<TrackState> held, ClusterSettings settings) {
-      this.start = start;
-      Set<TrackState> heldStates = new HashSet<>(held);
-      changes = snapshot;
-      parts =
-          new SnapshotParts(
-              snapshot.states().stream()
-                  .filter(
-                      state ->
-                          start.replacesTombstone(state, settings) || !heldStates.contains(state))
-                  .toList(),
-              1);
-      encoder = new TrackEncoder(settings.precision());
-      digest = TransferChunk.computeDigest(snapshot.states());
-    }
-
-    private TransferChunk encodeChunk(boolean omitsTables) {
-      List<TrackState> states = parts.takePart();
-      boolean isLast = parts.getRemainingCount() == 0;
-      LogBatch batch =
-          new LogBatch(
-              changes.index(),
-              changes.versionFloor(),
-              states,
-              isLast ? (omitsTables ? changes.withoutTables() : changes).records() : List.of(),
-              List.of());
-      return new TransferChunk(
-          start.grant().shard(),
-          start.transferId(),
-          batch.compressBatch(encoder),
-          isLast,
-          isLast ? digest : 0);
-    }
-  }
-
   private final class Transfer {
     private final int receiverId;
 
@@ -91,7 +47,7 @@ final class ShardSender {
     private final TaskQueue tasks = new TaskQueue(background);
     private long id;
     private Base base = Base.STORED_LOG;
-    private @Nullable Chunks unsentChunks;
+    private @Nullable ChunkEncoder unsentChunks;
     private @Nullable TrackEncoder batchEncoder;
     private boolean hasFailed;
 
@@ -245,12 +201,12 @@ final class ShardSender {
     if (base != Base.STORED_LOG) {
       List<TrackState> held = estimator.getStatesUpTo(baseIndex);
       transfer.tasks.addTask(
-          () -> new Chunks(start, source.snapshot(), held, settings),
+          () -> new ChunkEncoder(start, source.snapshot(), held, settings),
           chunks -> resumeChunks(transfer, chunks));
     }
   }
 
-  private void resumeChunks(Transfer transfer, Chunks chunks) {
+  private void resumeChunks(Transfer transfer, ChunkEncoder chunks) {
     if (chunks.start.transferId() == transfer.id) {
       transfer.unsentChunks = chunks;
       sendNextChunk(transfer);
@@ -262,7 +218,7 @@ final class ShardSender {
   }
 
   private void sendNextChunk(Transfer transfer) {
-    Chunks chunks = transfer.unsentChunks;
+    ChunkEncoder chunks = transfer.unsentChunks;
     boolean isUrgent = transfer.epochStart != null || areCopiesUrgent;
     if (chunks == null || !pacer.canSendChunk(transfer.receiverId, isUrgent)) {
       return;
@@ -273,7 +229,7 @@ final class ShardSender {
         () -> chunks.encodeChunk(/* omitsTables= */ isUrgent),
         chunk -> {
           messenger.sendToMember(transfer.receiverId, chunk);
-          pacer.recordChunk(chunks.start.grant(), transfer.receiverId, chunk.batch().length);
+          pacer.recordChunk(chunks.start.grant(), transfer.receiverId, chunk.getByteCount());
           if (!chunk.isLast()) {
             resumeChunks(transfer, chunks);
           }

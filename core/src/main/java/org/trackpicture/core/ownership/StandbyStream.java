@@ -24,6 +24,7 @@ final class StandbyStream {
   private final LogReplication logs;
   private final StoredLog storedLog;
   private final ShardSender sender;
+  private final UnsavedBytes.Account unsavedBytes;
 
   /** Holds the first batches of an epoch until its writer exists. */
   private final TaskQueue tasks;
@@ -39,13 +40,19 @@ final class StandbyStream {
       Messenger messenger,
       LogReplication logs,
       StoredLog storedLog,
-      ShardSender sender) {
+      ShardSender sender,
+      UnsavedBytes.Account unsavedBytes) {
     this.precision = precision;
     this.messenger = messenger;
     this.logs = logs;
     this.storedLog = storedLog;
     this.sender = sender;
+    this.unsavedBytes = unsavedBytes;
     tasks = new TaskQueue(background);
+  }
+
+  UnsavedBytes.Account getUnsavedBytes() {
+    return unsavedBytes;
   }
 
   /**
@@ -113,6 +120,7 @@ final class StandbyStream {
                   tags,
                   gateIds,
                   commitIndex);
+          unsavedBytes.addBatch(batch.index(), append.countBytes(), grant.getMemberIds());
           // A notice makes an entry saved, so the entry must be on this disk first.
           storedLog.runAfterSync(
               () ->

@@ -61,11 +61,18 @@ final class TransferMessages {
   /**
    * Part of the states that differ from the base.
    *
-   * @param digest in the last chunk, that of every track and tombstone of the whole shard
+   * @param digest from the chunk with the last state on, that of every track and tombstone of the
+   *     whole shard
+   * @param hiddenFacts from that chunk on, a part of a {@code HiddenFactsCoder} for those states.
+   *     It is empty before cluster version 8, in which the last batch has the hidden facts.
    */
   @SentAs(MessageType.TRANSFER_CHUNK)
-  record TransferChunk(int shard, long transferId, byte[] batch, boolean isLast, long digest)
+  record TransferChunk(int shard, long transferId, byte[] batch, boolean isLast, long digest, byte[] hiddenFacts)
       implements ShardMessage {
+    int getByteCount() {
+      return batch.length + hiddenFacts.length;
+    }
+
     static long computeDigest(Collection<TrackState> states) {
       long digest = 0;
       for (TrackState state : states) {

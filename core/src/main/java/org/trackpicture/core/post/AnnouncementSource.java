@@ -19,6 +19,7 @@ final class AnnouncementSource {
   private static final long MIN_ANNOUNCED_LAG_MILLIS = 4_096;
 
   private static final int ANNOUNCED_RATE_FACTOR = 2;
+  private static final int WEIGHT_STEPS_PER_CAPACITY = 512;
 
   private final Clock clock;
   private final Links links;
@@ -28,6 +29,7 @@ final class AnnouncementSource {
   private final Dissemination dissemination;
   private final Interval lagInterval = new Interval();
   private int announcedKbps;
+  private int announcedWeight;
   private long announcedLagMillis;
   private boolean drainsSlowDisk;
 
@@ -46,7 +48,11 @@ final class AnnouncementSource {
     this.dissemination = dissemination;
   }
 
-  Announcement createAnnouncement(boolean hasCaughtUp, boolean draining, int maxTrackCount) {
+  Announcement createAnnouncement(boolean hasCaughtUp, boolean draining, int maxTrackCount, int hiddenWeight) {
+    int weightStep = Math.max(1, maxTrackCount / WEIGHT_STEPS_PER_CAPACITY);
+    if (hiddenWeight > announcedWeight || hiddenWeight < announcedWeight - 2 * weightStep) {
+      announcedWeight = (hiddenWeight + weightStep - 1) / weightStep * weightStep;
+    }
     int measuredKbps = links.getMeasuredKbps();
     if (Announcements.isRadioRate(measuredKbps) != Announcements.isRadioRate(announcedKbps)
         || measuredKbps > (long) announcedKbps * ANNOUNCED_RATE_FACTOR
@@ -72,7 +78,8 @@ final class AnnouncementSource {
         maxTrackCount,
         membership.getOwnMeasurements(!dissemination.getLogs().isFollowing()),
         ClusterVersions.NEWEST,
-        links.getBearerStatus().current());
+        links.getBearerStatus().current(),
+        announcedWeight);
   }
 
   /** A stalled disk saves nothing, so a drain waits while no other pair can take its shards. */

@@ -24,6 +24,7 @@ import org.trackpicture.core.track.TrackFilter;
  * @param peers every member of the roster, this post included
  * @param shards one entry per shard, in shard order
  * @param conflictingPeerIds the peers that know another grant for an epoch of {@code shards}
+ * @param freeTrackCount the {@code TrackWeight} that the smallest heap of the cluster has left
  * @param counters monotonic event counts by snake-case name
  */
 public record PostStatus(
@@ -43,6 +44,7 @@ public record PostStatus(
     @Nullable DiskRecovery diskRecovery,
     List<TrackLimitMonitor.ThrottledSource> throttledSources,
     List<FederateStatus> federates,
+    int freeTrackCount,
     Map<String, Long> counters) {
   /**
    * Returns this snapshot as it stands after {@code elapsedMillis} in which the post did nothing.
@@ -106,6 +108,7 @@ public record PostStatus(
         diskRecovery,
         throttledSources,
         federates,
+        freeTrackCount,
         newCounters);
   }
 

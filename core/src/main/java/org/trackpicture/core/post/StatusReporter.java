@@ -99,7 +99,7 @@ final class StatusReporter {
         localPost.hasMergedState() && dissemination.isCaughtUp() && !ownership.delaysStart();
     membership.getSelfAssessment().refreshAssessment(clock.getMonotonicMillis());
     membership.refreshMembers(
-        announcementSource.createAnnouncement(hasCaughtUp, draining, maxTrackCount));
+        announcementSource.createAnnouncement(hasCaughtUp, draining, maxTrackCount, ownership.getOwnedHiddenWeight()));
     membership.refreshFreeTrackCount(dissemination.getTotalWeight());
     PostStatus.State newState =
         !hasCaughtUp
@@ -173,6 +173,7 @@ final class StatusReporter {
         diskRecoveryMonitor.findRecovery(),
         throttledSources,
         federates,
+        membership.getFreeTrackCount(),
         counters.getSnapshot());
   }
 

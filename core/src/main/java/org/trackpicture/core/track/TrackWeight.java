@@ -1,8 +1,11 @@
 package org.trackpicture.core.track;
 
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.Event;
+import org.trackpicture.core.facts.SourceFacts;
+import org.trackpicture.core.facts.TrackFacts;
 
-/** The number of ordinary tracks that take as much memory as a track with its texts. */
+/** The number of ordinary tracks that take as much memory as a track with its texts and facts. */
 public final class TrackWeight {
   /** The memory per ordinary track covers this much text. */
   private static final int ORDINARY_TEXT_BYTES = 128;
@@ -12,6 +15,9 @@ public final class TrackWeight {
    */
   private static final int TEXT_BYTES_PER_TRACK = 256;
 
+  /** An event, drop, amendment or merge takes about a quarter of a track's memory. */
+  private static final int ENTRIES_PER_TRACK = 4;
+
   private TrackWeight() {}
 
   public static int computeWeight(TrackState state) {
@@ -20,13 +26,55 @@ public final class TrackWeight {
         countBytes(state.id())
             + countBytes(attributes.values())
             + countBytes(attributes.operatorLabel());
-    for (Alert alert : attributes.alerts()) {
-      textBytes += countBytes(alert.cotType()) + countBytes(alert.detail());
-    }
     for (Conflict conflict : attributes.view().conflicts()) {
       textBytes += countBytes(conflict.description());
     }
+    // The memory of an ordinary track covers the facts of one source.
+    TrackFacts carried = attributes.facts().explicitFacts();
+    int weight = computeTextWeight(textBytes + countEventBytes(carried)) + countEntries(carried);
+    for (int index = 1; index < carried.sources().size(); index++) {
+      weight += computeSourceWeight(carried.sources().get(index));
+    }
+    return weight;
+  }
+
+  /** Returns the weight of facts that a member holds beside their track. */
+  public static int computeFactsWeight(TrackFacts facts) {
+    int weight = countEntries(facts) + countEventBytes(facts) / TEXT_BYTES_PER_TRACK;
+    for (int index = 0; index < facts.sources().size(); index++) {
+      weight += computeSourceWeight(facts.sources().get(index));
+    }
+    return weight;
+  }
+
+  /** A source also has a history of its reports at the owner. */
+  private static int computeSourceWeight(SourceFacts source) {
+    int textBytes = 0;
+    for (int index = 0; index < source.claims().size(); index++) {
+      textBytes += source.claims().get(index).value() instanceof String text ? countBytes(text) : 0;
+    }
+    return computeTextWeight(textBytes);
+  }
+
+  private static int computeTextWeight(int textBytes) {
     return 1 + (textBytes - ORDINARY_TEXT_BYTES + TEXT_BYTES_PER_TRACK - 1) / TEXT_BYTES_PER_TRACK;
+  }
+
+  private static int countEntries(TrackFacts facts) {
+    int entryCount =
+        facts.events().size()
+            + facts.drops().size()
+            + facts.amendments().size()
+            + facts.merges().size();
+    return entryCount / ENTRIES_PER_TRACK;
+  }
+
+  private static int countEventBytes(TrackFacts facts) {
+    int byteCount = 0;
+    for (Event event : facts.events()) {
+      byteCount += countBytes(event.content().cotType()) + countBytes(event.content().detail());
+    }
+    return byteCount;
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Description;
@@ -57,7 +58,7 @@ class TrackQuotaTest {
   @Test
   void throttleOutlastsAChangeOfStandby() {
     createUntilRefused("faulty", 1);
-    sequencer.setEpoch(2);
+    sequencer.setEpoch(2, ClusterVersions.NEWEST);
     assertThat(submitReport("later", "faulty")).isInstanceOf(Result.Refused.class);
   }
 
@@ -114,7 +115,7 @@ class TrackQuotaTest {
   void textsOfExistingTrackCannotGrowInFullPicture() {
     submitReport("t", "beacon");
     pictureLimit = 0;
-    assertThat(submitAlert("t")).isInstanceOf(Result.Refused.class);
+    assertThat(submitLongLabel("t")).isInstanceOf(Result.Refused.class);
     assertThat(submitReport("t", "beacon")).isInstanceOf(Result.Saved.class);
   }
 
@@ -122,8 +123,48 @@ class TrackQuotaTest {
   void textsCannotGrowBeyondTheSourcesShare() {
     pictureLimit = 90_000;
     assertThat(createUntilRefused("beacon", 2)).isEqualTo(RefusalDetail.Template.SOURCE_SHARE);
-    assertThat(submitAlert("t0")).isInstanceOf(Result.Refused.class);
+    assertThat(submitLongLabel("t0")).isInstanceOf(Result.Refused.class);
     assertThat(submitReport("t0", "beacon")).isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void alertsPassAFullPictureUntilTheirReserveIsUsed() {
+    submitReport("t", "beacon");
+    submitReport("other", "beacon");
+    pictureLimit = 0;
+    assertThat(submitAlert("t")).isInstanceOf(Result.Saved.class);
+    assertThat(submitAlert("new")).isInstanceOf(Result.Saved.class);
+    pictureLimit = -16_384;
+    assertThat(submitAlert("other")).isInstanceOf(Result.Refused.class);
+    assertThat(submitAlert("later")).isInstanceOf(Result.Refused.class);
+    assertThat(sequencer.sequenceRequest(new Request.Withdrawal("t", ++nowMillis, true), nowMillis))
+        .isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void furtherSourceCountsAndCannotJoinInFullPicture() {
+    submitReport("t", "first");
+    nowMillis -= 1_000;
+    submitReport("t", "second");
+    sequencer.takeBatch();
+    assertThat(log.getMemberState().getHiddenWeight()).isEqualTo(2);
+    pictureLimit = 0;
+    assertThat(submitReport("t", "third")).isInstanceOf(Result.Refused.class);
+    assertThat(submitReport("t", "second")).isNotInstanceOf(Result.Refused.class);
+    log.collectTombstone(log.getTrack("t"));
+    assertThat(log.getMemberState().getHiddenWeight()).isZero();
+  }
+
+  private Result submitLongLabel(String trackId) {
+    nowMillis += 100;
+    return sequencer.sequenceRequest(
+        new Request.Report(
+            trackId,
+            new Observation(nowMillis / 100, 0, 0, 0, 0, 0),
+            "beacon",
+            Description.ofLabel("x".repeat(128)),
+            Quality.NONE),
+        nowMillis);
   }
 
   private Sequencer createSequencer() {

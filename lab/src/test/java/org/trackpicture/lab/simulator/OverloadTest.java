@@ -149,7 +149,7 @@ class OverloadTest {
     return results.stream().filter(kind::isInstance).count();
   }
 
-  private static boolean needsHistory(Invariant invariant) {
+  static boolean needsHistory(Invariant invariant) {
     return !(invariant instanceof SingleDecision
         || invariant instanceof SingleOwnerPerEpoch
         || invariant instanceof MonotonicPicture);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.duplicates.DuplicateDetector.Duplicate;
@@ -20,6 +21,11 @@ record DuplicatesEndpoint(DuplicateMonitor monitor) {
 
   private void listDuplicates(Exchange exchange) {
     List<Duplicate> duplicates = monitor.requestDuplicates();
+    if (duplicates == null) {
+      throw new ProblemException(
+          HttpResponseStatus.SERVICE_UNAVAILABLE,
+          "the picture leaves this post too little memory to search it for duplicates; enlarge the smallest heap");
+    }
     ObjectNode document = JsonNodeFactory.instance.objectNode().put("count", duplicates.size());
     ArrayNode pairs = document.putArray("duplicates");
     for (Duplicate duplicate : duplicates.subList(0, Math.min(MAX_PAIR_COUNT, duplicates.size()))) {

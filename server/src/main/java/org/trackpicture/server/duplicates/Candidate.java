@@ -1,9 +1,8 @@
 package org.trackpicture.server.duplicates;
 
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.track.Affiliation;
@@ -24,17 +23,21 @@ final class Candidate {
   private static final int MAX_SOURCE_COUNT = 32;
   private static final int MAX_DISTINCT_ID_COUNT = 16;
 
+  /** Exceeds the tracks that four sensors have of a formation of twelve. */
+  private static final int MAX_COMPARISON_COUNT = 48;
+
   private final Precision precision;
 
   /** The sources that have been seen to move this track or its aliases. */
-  private final Set<String> sources = new HashSet<>();
+  private final List<String> sources = new ArrayList<>(1);
 
   /** The tracks that have been seen apart from this one, so that a later encounter is no merge. */
-  private final Set<String> distinctIds = new LinkedHashSet<>();
+  private final List<String> distinctIds = new ArrayList<>();
 
   private TrackState track;
   private String source;
   private Trail trail;
+  private int comparisonCount;
 
   // Copies of the track's values, which spare most comparisons their cache misses.
   private Domain domain = Domain.UNKNOWN;
@@ -56,10 +59,24 @@ final class Candidate {
       trail = new Trail(precision, version);
     }
     track = version;
+    comparisonCount = 0;
     domain = version.attributes().domain();
     affiliation = version.attributes().getShownAffiliation();
     altitudeMetres = precision.toMetres(version.observation().altitude());
     trail.addPosition(version);
+  }
+
+  /** Returns false if this scan has skipped a neighbour, which can be a rival of any match. */
+  boolean isFullyCompared() {
+    return comparisonCount <= MAX_COMPARISON_COUNT;
+  }
+
+  void countComparison() {
+    comparisonCount++;
+  }
+
+  void skipComparison() {
+    comparisonCount = MAX_COMPARISON_COUNT + 1;
   }
 
   void addSourcesOf(Candidate alias) {
@@ -69,12 +86,12 @@ final class Candidate {
   void markDistinct(Candidate other) {
     distinctIds.add(other.getId());
     if (distinctIds.size() > MAX_DISTINCT_ID_COUNT) {
-      distinctIds.remove(distinctIds.iterator().next());
+      distinctIds.remove(0);
     }
   }
 
   private void addSource(String name) {
-    if (sources.size() < MAX_SOURCE_COUNT) {
+    if (sources.size() < MAX_SOURCE_COUNT && !sources.contains(name)) {
       sources.add(name);
     }
   }

@@ -19,6 +19,12 @@ import org.trackpicture.core.track.TrackState;
 public final class DuplicateDetector {
   public static final int SCAN_INTERVAL_MILLIS = 3_000;
 
+  /** The memory of a track's trail, and of its share of the matches. */
+  public static final int BYTES_PER_TRACK = 1_200;
+
+  private static final int MATCHES_PER_TRACK = 3;
+  private static final int EXTRA_MATCH_COUNT = 10_000;
+
   /** A cost is a squared distance in standard deviations. 0.1% of true pairs exceed this one. */
   private static final double MAX_COST = 14;
 
@@ -107,8 +113,19 @@ public final class DuplicateDetector {
   }
 
   private void addMatch(Candidate first, Candidate second, List<Match> matches) {
-    Trail.Fit fit =
-        first.canBeSameObject(second) ? first.getTrail().fitTrail(second.getTrail()) : null;
+    if ((!first.isFullyCompared() && !second.isFullyCompared()) || !first.canBeSameObject(second)) {
+      return;
+    }
+    first.countComparison();
+    second.countComparison();
+    if (!first.isFullyCompared()
+        || !second.isFullyCompared()
+        || matches.size() >= EXTRA_MATCH_COUNT + MATCHES_PER_TRACK * candidatesById.size()) {
+      first.skipComparison();
+      second.skipComparison();
+      return;
+    }
+    Trail.Fit fit = first.getTrail().fitTrail(second.getTrail());
     if (fit != null) {
       double cost =
           fit.offset()
@@ -136,6 +153,8 @@ public final class DuplicateDetector {
       List<Match> ofFirst = Objects.requireNonNull(matchesByCandidate.get(first));
       List<Match> ofSecond = Objects.requireNonNull(matchesByCandidate.get(second));
       if (match.fit().sampleCount() < MIN_SAMPLE_COUNT
+          || !first.isFullyCompared()
+          || !second.isFullyCompared()
           || hasRival(match, first, ofFirst)
           || hasRival(match, second, ofSecond)) {
         continue;
@@ -168,12 +187,16 @@ public final class DuplicateDetector {
         if (!rival.equals(chosen)
             && (chosen.equals(match) || (chosen.cost() < MAX_COST && chosen.cost() <= rival.cost()))
             && rival.cost() < chosen.cost() + RIVAL_MARGIN
-            && !rival.getPartner(candidate).canBeSameObject(chosen.getPartner(candidate))) {
+            && areTwoObjects(rival.getPartner(candidate), chosen.getPartner(candidate))) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  private static boolean areTwoObjects(Candidate first, Candidate second) {
+    return !first.canBeSameObject(second) || first.hasOtherNameThan(second);
   }
 
   /** Until the bias is learned, two objects at rest look like one object with a bias. */

@@ -65,6 +65,9 @@ public final class PostMain {
     } catch (IOException | ConfigException exception) {
       System.err.println("trackpicture post: " + ErrorMessages.describeError(exception));
       haltProcess(EXIT_CANNOT_START);
+    } catch (RuntimeException | Error error) {
+      // A caller that handled it would exit through the shutdown hook, with status 0.
+      exitOnInternalError(Thread.currentThread(), error);
     }
   }
 

@@ -53,6 +53,7 @@ import org.trackpicture.server.feed.FeedServices;
 import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.outbox.Outbox;
 import org.trackpicture.server.post.PostHandle;
+import org.trackpicture.server.post.SpareHeap;
 import org.trackpicture.server.runtime.ProtocolThread.Devices;
 import org.trackpicture.server.storage.DataDirectory;
 import org.trackpicture.server.storage.FileStorage;
@@ -146,8 +147,10 @@ public final class PostServer implements AutoCloseable {
                   post,
                   fanOut.getLocalContacts(),
                   accessControl));
+      SpareHeap spareHeap =
+          new SpareHeap(Runtime.getRuntime().maxMemory(), () -> post.getStatus().freeTrackCount());
       DuplicateMonitor duplicates =
-          new DuplicateMonitor(settings.precision(), config.cluster().autoMerge(), post, fanOut);
+          new DuplicateMonitor(settings.precision(), config.cluster().autoMerge(), post, fanOut, spareHeap);
       registerComponent(
           new PeriodicTask(
               "duplicates", DuplicateDetector.SCAN_INTERVAL_MILLIS, duplicates::scanPicture));

@@ -46,7 +46,11 @@ final class RevocationFiles implements AutoCloseable {
       String text = Files.exists(file) ? Files.readString(file).trim() : "";
       if (!text.isEmpty()) {
         hasContents = true;
-        history.addStored(MAPPER.readerFor(RevocationHistory.Stored.class).readValue(text));
+        RevocationHistory.Stored stored = MAPPER.readValue(text, RevocationHistory.Stored.class);
+        if (stored == null) {
+          throw new IOException("it holds null instead of an object");
+        }
+        history.addStored(stored);
       }
     } catch (IOException exception) {
       LOGGER.warn("ignoring the unreadable {}: {}", file, ErrorMessages.describeError(exception));

@@ -35,7 +35,7 @@ class DuplicateDetectorTest {
   private static final int SCAN_COUNT = 40;
   private static final Description AIRCRAFT = new Description(Domain.AIR, null, null, null);
 
-  /** Its id starts with its source's initial. It is at its position in the middle of the test. */
+  /** Its id starts with its radar's initial, or names another source after a slash. It is at its position in the middle of the test. */
   private record Track(
       String id, double eastMetres, double northSpeed, double eastSpeed, Description description) {}
 
@@ -107,6 +107,30 @@ class DuplicateDetectorTest {
 
     assertThat(suggestedPairs).containsExactly("e1 w1", "e2 w2");
     assertThat(certainPairs).isEmpty();
+  }
+
+  @Test
+  void radarTrackThatFitsTwoNamedAircraftMergesWithNeither() {
+    addTracks(0, "e1");
+    tracks.add(new Track("w1/first", 0, 100, 0, Description.ofLabel("VIPER1")));
+    tracks.add(new Track("w2/second", 20, 100, 0, Description.ofLabel("VIPER2")));
+
+    scanTracks();
+
+    assertThat(certainPairs).isEmpty();
+  }
+
+  /** With every comparison, the matches would grow with the square of the crowd. */
+  @Test
+  void crowdIsSkippedAndHidesNoPairElsewhere() {
+    for (int index = 0; index < 60; index++) {
+      tracks.add(new Track("w" + index + "/sensor" + index, 0, 100, 0, AIRCRAFT));
+    }
+    addTracks(50_000, "w1", "e1");
+
+    scanTracks();
+
+    assertThat(suggestedPairs).containsExactly("e1 w1");
   }
 
   @Test
@@ -203,7 +227,7 @@ class DuplicateDetectorTest {
             Double.NaN,
             Double.NaN,
             Double.NaN),
-        isEast ? "east" : "west",
+        track.id().contains("/") ? track.id().split("/", 2)[1] : isEast ? "east" : "west",
         track.description(),
         new Quality(new Accuracy(NOISE_METRES, Double.NaN, Double.NaN, Double.NaN), 0, false));
   }

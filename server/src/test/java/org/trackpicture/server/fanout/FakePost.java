@@ -212,6 +212,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
         diskRecovery,
         List.of(),
         List.of(),
+        Integer.MAX_VALUE,
         Map.of("stale_epoch_messages", 7L));
   }
 
