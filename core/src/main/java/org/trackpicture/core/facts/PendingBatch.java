@@ -214,7 +214,8 @@ final class PendingBatch {
       long timeMillis = source.lastReportAtMillis();
       if (before.findSource(source.source()) == null) {
         additions.add(
-            new AgreeingSource(trackId, source.source(), source.getFieldMask(timeMillis), timeMillis));
+            new AgreeingSource(
+                trackId, source.source(), source.getFieldMask(timeMillis), timeMillis));
       }
     }
     return additions;

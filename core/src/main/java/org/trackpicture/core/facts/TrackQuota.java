@@ -118,8 +118,8 @@ final class TrackQuota {
   }
 
   /**
-   * Returns the limit that the longer texts of {@code contents}, or its further {@code facts}, would
-   * exceed, or null. A change that ends a track or an alert exceeds none.
+   * Returns the limit that the longer texts of {@code contents}, or its further {@code facts},
+   * would exceed, or null. A change that ends a track or an alert exceeds none.
    */
   RefusalDetail.@Nullable Template findExceededGrowthLimit(
       TrackState held, TrackState contents, TrackFacts facts) {

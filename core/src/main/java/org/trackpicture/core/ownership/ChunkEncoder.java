@@ -42,14 +42,17 @@ final class ChunkEncoder {
         new SnapshotParts(
             snapshot.states().stream()
                 .filter(
-                    state -> start.replacesTombstone(state, settings) || !heldStates.contains(state))
+                    state ->
+                        start.replacesTombstone(state, settings) || !heldStates.contains(state))
                 .toList(),
             1);
     encoder = new TrackEncoder(settings.precision());
     digest = TransferChunk.computeDigest(snapshot.states());
     boolean codesFacts = start.grant().clusterVersion() >= ClusterVersions.V8;
     for (ShardRecord record : snapshot.records()) {
-      if (codesFacts && record instanceof ShardRecord.HiddenFacts hidden && hidden.facts() != null) {
+      if (codesFacts
+          && record instanceof ShardRecord.HiddenFacts hidden
+          && hidden.facts() != null) {
         hiddenFactsById.put(hidden.trackId(), hidden.facts());
       } else {
         lastRecords.add(record);

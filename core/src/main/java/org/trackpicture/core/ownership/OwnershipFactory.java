@@ -105,7 +105,14 @@ public final class OwnershipFactory {
   OwnerRole createOwnerRole(
       StoredLog storedLog, ShardSender sender, CandidateCopies copies, Grant grant) {
     StandbyStream stream =
-        new StandbyStream(background, settings.precision(), messenger, logs, storedLog, sender, unsavedBytes.createAccount());
+        new StandbyStream(
+            background,
+            settings.precision(),
+            messenger,
+            logs,
+            storedLog,
+            sender,
+            unsavedBytes.createAccount());
     ObservationHistory history = getObservationHistory();
     return new OwnerRole(
         clock, settings, links, membership, logs, history, storedLog, stream, copies, grant);

@@ -1,16 +1,13 @@
 package org.trackpicture.core.ownership;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.codec.SnapshotParts;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Network;
@@ -18,7 +15,6 @@ import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.TransferMessages.Base;
 import org.trackpicture.core.ownership.TransferMessages.TransferBatch;
-import org.trackpicture.core.ownership.TransferMessages.TransferChunk;
 import org.trackpicture.core.ownership.TransferMessages.TransferRejection;
 import org.trackpicture.core.ownership.TransferMessages.TransferStart;
 import org.trackpicture.core.replication.log.LogEntry;

@@ -67,7 +67,8 @@ final class TransferMessages {
    *     It is empty before cluster version 8, in which the last batch has the hidden facts.
    */
   @SentAs(MessageType.TRANSFER_CHUNK)
-  record TransferChunk(int shard, long transferId, byte[] batch, boolean isLast, long digest, byte[] hiddenFacts)
+  record TransferChunk(
+      int shard, long transferId, byte[] batch, boolean isLast, long digest, byte[] hiddenFacts)
       implements ShardMessage {
     int getByteCount() {
       return batch.length + hiddenFacts.length;

@@ -48,7 +48,8 @@ final class AnnouncementSource {
     this.dissemination = dissemination;
   }
 
-  Announcement createAnnouncement(boolean hasCaughtUp, boolean draining, int maxTrackCount, int hiddenWeight) {
+  Announcement createAnnouncement(
+      boolean hasCaughtUp, boolean draining, int maxTrackCount, int hiddenWeight) {
     int weightStep = Math.max(1, maxTrackCount / WEIGHT_STEPS_PER_CAPACITY);
     if (hiddenWeight > announcedWeight || hiddenWeight < announcedWeight - 2 * weightStep) {
       announcedWeight = (hiddenWeight + weightStep - 1) / weightStep * weightStep;

@@ -99,7 +99,8 @@ final class StatusReporter {
         localPost.hasMergedState() && dissemination.isCaughtUp() && !ownership.delaysStart();
     membership.getSelfAssessment().refreshAssessment(clock.getMonotonicMillis());
     membership.refreshMembers(
-        announcementSource.createAnnouncement(hasCaughtUp, draining, maxTrackCount, ownership.getOwnedHiddenWeight()));
+        announcementSource.createAnnouncement(
+            hasCaughtUp, draining, maxTrackCount, ownership.getOwnedHiddenWeight()));
     membership.refreshFreeTrackCount(dissemination.getTotalWeight());
     PostStatus.State newState =
         !hasCaughtUp

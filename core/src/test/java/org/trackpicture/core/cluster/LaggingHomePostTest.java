@@ -73,7 +73,7 @@ class LaggingHomePostTest {
             1_000,
             post.membership.getOwnMeasurements(false),
             ClusterVersions.NEWEST,
-0,
+            0,
             0));
     post.messenger.flushMessages();
   }

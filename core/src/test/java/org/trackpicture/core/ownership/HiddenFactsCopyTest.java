@@ -30,7 +30,8 @@ class HiddenFactsCopyTest {
   private final ShardLog log = new ShardLog();
   private final Sequencer sequencer =
       new Sequencer(
-          new ClusterSettings(SETTINGS.precision(), SETTINGS.shardMap(), 1_800_000, TRACK_COUNT * 2),
+          new ClusterSettings(
+              SETTINGS.precision(), SETTINGS.shardMap(), 1_800_000, TRACK_COUNT * 2),
           log,
           1,
           1,
@@ -80,7 +81,8 @@ class HiddenFactsCopyTest {
       case 0 -> new Request.Naming("t" + track, source, label, toMillis(statedSeconds));
       case 1 -> new Request.Withdrawal("t" + track, toMillis(statedSeconds), random.nextBoolean());
       case 2 ->
-          createReport(track, source, statedSeconds, new Description(null, null, null, "b-a-o-tbl"));
+          createReport(
+              track, source, statedSeconds, new Description(null, null, null, "b-a-o-tbl"));
       case 3 -> createReport(track, source, statedSeconds, Description.NONE);
       default ->
           createReport(
@@ -88,7 +90,8 @@ class HiddenFactsCopyTest {
     };
   }
 
-  private static Request createReport(int track, String source, double seconds, Description values) {
+  private static Request createReport(
+      int track, String source, double seconds, Description values) {
     return new Request.Report(
         "t" + track,
         SETTINGS.precision().roundObservation(toMillis(seconds), 54 + seconds * 1e-4, 18, 0, 11, 0),

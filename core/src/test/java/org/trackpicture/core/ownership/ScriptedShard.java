@@ -122,7 +122,7 @@ public final class ScriptedShard {
               1_000,
               post.membership.getOwnMeasurements(false),
               ClusterVersions.NEWEST,
-0,
+              0,
               0));
       ownership.runDueTasks();
       consensus.runDueTasks();

@@ -147,10 +147,12 @@ class HeavyFactsTest {
             script.cluster.settings.precision().toTime(timeMillis), 500_000, index, 0, 0, 0),
         "sensor" + sensor,
         new Description(Domain.SEA, Affiliation.NEUTRAL, "VESSEL " + index, null),
-        new Quality(new Accuracy(sensor == 0 ? 10 : 500, Double.NaN, Double.NaN, Double.NaN), 0, false));
+        new Quality(
+            new Accuracy(sensor == 0 ? 10 : 500, Double.NaN, Double.NaN, Double.NaN), 0, false));
   }
 
-  private static void submitRequests(Machine ingress, List<Request> requests, List<Result> results) {
+  private static void submitRequests(
+      Machine ingress, List<Request> requests, List<Result> results) {
     ingress.getProcess().getPost().submitRequests("client", 0, requests, results::addAll);
   }
 }

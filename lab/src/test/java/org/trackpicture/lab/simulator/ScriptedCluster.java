@@ -1,11 +1,13 @@
 package org.trackpicture.lab.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Grant;
@@ -159,7 +161,7 @@ final class ScriptedCluster {
    * Lets the votes of {@code sender} pass, but no copy of {@link #SHARD} for a proposed standby.
    */
   void blockShardTransfers(Machine sender) {
-    // The facts of a slower source make a reference to the log as large as the tracks make a chunk.
+    // The names of slower sources make a reference to the log as large as the tracks make a chunk.
     List<String> trackIds = saveTracks(owner, 300);
     cluster.submitRequests(
         owner,
@@ -169,7 +171,7 @@ final class ScriptedCluster {
                     new Request.Report(
                         id,
                         workload.createReport(id, -10_000).observation(),
-                        "slower",
+                        "slower-" + UUID.nameUUIDFromBytes(id.getBytes(UTF_8)),
                         Description.NONE,
                         Quality.NONE))
             .toList());

@@ -26,7 +26,8 @@ public final class DuplicateMonitor {
   private volatile long requestedUntilMillis = Long.MIN_VALUE;
   private volatile @Nullable List<Duplicate> duplicates = List.of();
 
-  public DuplicateMonitor(Precision precision, boolean autoMerge, PostHandle post, FanOut fanOut, SpareHeap spareHeap) {
+  public DuplicateMonitor(
+      Precision precision, boolean autoMerge, PostHandle post, FanOut fanOut, SpareHeap spareHeap) {
     this.precision = precision;
     this.post = post;
     this.fanOut = fanOut;
@@ -35,8 +36,8 @@ public final class DuplicateMonitor {
   }
 
   /**
-   * Returns the result of the last scan, or null if the heap had no room for it, and keeps the scans
-   * running. Any thread can call it.
+   * Returns the result of the last scan, or null if the heap had no room for it, and keeps the
+   * scans running. Any thread can call it.
    */
   public @Nullable List<Duplicate> requestDuplicates() {
     requestedUntilMillis = post.getMonotonicMillis() + IDLE_TIMEOUT_MILLIS;

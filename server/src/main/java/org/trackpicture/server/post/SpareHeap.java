@@ -28,7 +28,8 @@ public final class SpareHeap {
     /** Returns false, and holds nothing, if {@code newByteCount} exceeds what is free. */
     public boolean tryResize(long newByteCount) {
       long freePictureBytes = (long) Math.max(0, freeTrackCount.getAsInt()) * BYTES_PER_TRACK;
-      long limitBytes = heapByteCount / HEAP_DIVISOR + Math.min(heapByteCount / 2, freePictureBytes);
+      long limitBytes =
+          heapByteCount / HEAP_DIVISOR + Math.min(heapByteCount / 2, freePictureBytes);
       synchronized (SpareHeap.this) {
         totalByteCount -= byteCount;
         boolean fits = totalByteCount + newByteCount <= limitBytes;

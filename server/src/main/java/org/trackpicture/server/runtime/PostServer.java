@@ -150,7 +150,8 @@ public final class PostServer implements AutoCloseable {
       SpareHeap spareHeap =
           new SpareHeap(Runtime.getRuntime().maxMemory(), () -> post.getStatus().freeTrackCount());
       DuplicateMonitor duplicates =
-          new DuplicateMonitor(settings.precision(), config.cluster().autoMerge(), post, fanOut, spareHeap);
+          new DuplicateMonitor(
+              settings.precision(), config.cluster().autoMerge(), post, fanOut, spareHeap);
       registerComponent(
           new PeriodicTask(
               "duplicates", DuplicateDetector.SCAN_INTERVAL_MILLIS, duplicates::scanPicture));

@@ -37,8 +37,8 @@ import org.trackpicture.server.duplicates.DuplicateMonitor;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContactRecorder;
 import org.trackpicture.server.outbox.Outbox;
-import org.trackpicture.server.post.SpareHeap;
 import org.trackpicture.server.post.PostHandle;
+import org.trackpicture.server.post.SpareHeap;
 import org.trackpicture.server.transport.PeerDirectory;
 import org.trackpicture.server.transport.PeerProfile;
 
@@ -138,7 +138,13 @@ abstract class ApiFixture {
             FakePost.SETTINGS.precision());
     archive.startThread();
     post.fanOut.setRecorder(archive.getRecorder());
-    duplicates = new DuplicateMonitor(FakePost.SETTINGS.precision(), false, post, post.fanOut, new SpareHeap(1L << 30, () -> Integer.MAX_VALUE));
+    duplicates =
+        new DuplicateMonitor(
+            FakePost.SETTINGS.precision(),
+            false,
+            post,
+            post.fanOut,
+            new SpareHeap(1L << 30, () -> Integer.MAX_VALUE));
     server =
         ApiServer.startServer(
             new ApiSettings(

@@ -35,7 +35,10 @@ class DuplicateDetectorTest {
   private static final int SCAN_COUNT = 40;
   private static final Description AIRCRAFT = new Description(Domain.AIR, null, null, null);
 
-  /** Its id starts with its radar's initial, or names another source after a slash. It is at its position in the middle of the test. */
+  /**
+   * Its id starts with its radar's initial, or names another source after a slash. It is at its
+   * position in the middle of the test.
+   */
   private record Track(
       String id, double eastMetres, double northSpeed, double eastSpeed, Description description) {}
 
