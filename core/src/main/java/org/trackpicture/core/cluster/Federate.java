@@ -2,6 +2,7 @@ package org.trackpicture.core.cluster;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.TrackFilter;
 
@@ -35,8 +36,13 @@ public record Federate(
 
   /** Returns the default gateways: the first two of the posts with the fastest link. */
   public static List<RosterPost> selectGateways(Roster roster) {
+    return selectGateways(roster, post -> true);
+  }
+
+  /** As {@link #selectGateways(Roster)}, among the posts that {@code isAvailable} accepts. */
+  public static List<RosterPost> selectGateways(Roster roster, Predicate<RosterPost> isAvailable) {
     return roster.posts().stream()
-        .filter(post -> !post.retired())
+        .filter(post -> !post.retired() && isAvailable.test(post))
         .sorted(Comparator.comparingInt(RosterPost::linkKbps).reversed())
         .limit(2)
         .toList();

@@ -78,6 +78,17 @@ final class Admission {
             submitted.trackId(), position.observation(), position.source(), description, quality);
     boolean isTooOld =
         !report.isAlert() && settings.isExpired(report.observation(), quality, nowMillis);
+    if (isTooOld && !view.alerts().isEmpty()) {
+      // An alert outlasts the reports that follow it, and keeps their position.
+      Alert shown = view.alerts().get(0);
+      long lifetimeSeconds = (shown.validUntilMillis() - report.getTimeMillis(precision)) / 1000;
+      return new Request.Report(
+          report.trackId(),
+          report.observation(),
+          report.source(),
+          description.withValue(Field.COT_TYPE, shown.cotType()),
+          quality.withValidity((int) Math.min(Integer.MAX_VALUE, lifetimeSeconds + 1)));
+    }
     return isTooOld && !facts.events().isEmpty() ? null : report;
   }
 

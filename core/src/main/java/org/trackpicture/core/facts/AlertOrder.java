@@ -184,10 +184,11 @@ final class AlertOrder {
         : State.ACTIVE;
   }
 
-  /** A client cancels the alert of an alias under the id that it sees. */
+  /** A client cancels the alert of an alias under the id that it sees, in any cluster. */
   private boolean coversScope(Event removal, Scope scope) {
     Event.Key key = removal.key();
     return key.scope().equals(scope)
+        || (key.kind() != null && !key.scope().cluster().equals(scope.cluster()))
         || (key.type() != Event.Type.DROP
             && key.scope().equals(new Scope(scope.cluster(), ""))
             && removal.receipts().firstMillis()

@@ -4,6 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Origin;
 
 /**
  * Separates the facts of this cluster from those of its federates. A federate is one source, with
@@ -27,6 +32,66 @@ public final class FederatedFacts {
         && facts.drops().stream()
             .filter(drop -> drop.scope().equals(scope) && !drop.isByOperator())
             .anyMatch(drop -> getLastActiveMillis(facts, scope) <= drop.droppedAtMillis());
+  }
+
+  /** Returns the time of the latest retraction of {@code scope}, even if it has ended, or 0. */
+  public static long getRetractedAtMillis(TrackFacts facts, Scope scope) {
+    return facts.drops().stream()
+        .filter(drop -> drop.scope().equals(scope) && !drop.isByOperator())
+        .mapToLong(Drop::droppedAtMillis)
+        .reduce(0, Math::max);
+  }
+
+  /** Returns the time of the latest drop, retraction or statement of any federate, or 0. */
+  public static long getLastDropMillis(TrackFacts facts) {
+    return facts.drops().stream()
+        .filter(drop -> drop.scope().isFederated())
+        .mapToLong(Drop::droppedAtMillis)
+        .reduce(0, Math::max);
+  }
+
+  /**
+   * Returns a federate that has stopped sharing a track or an alert which has not ended, or null.
+   */
+  public static @Nullable String findUnsharingFederate(TrackFacts facts, ClusterSettings settings) {
+    for (Drop retraction : facts.drops()) {
+      if (!retraction.isByOperator() && isRetracted(facts, retraction.scope())) {
+        TrackView shown = TrackView.computeView(facts, settings);
+        TrackView shared =
+            TrackView.computeView(
+                facts.withDrops(
+                    facts.drops().stream().filter(drop -> !drop.equals(retraction)).toList()),
+                settings);
+        if (shared.isLive() != shown.isLive() || shared.alerts().size() > shown.alerts().size()) {
+          return retraction.scope().cluster();
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether {@code event} is a stale mark that precedes, and so cancels, no alert. */
+  public static boolean isPositionMark(Event event) {
+    return event.key().type() == Event.Type.STALE_MARK && event.getStatedAtMillis() == 0;
+  }
+
+  /** Returns the event by which a statement marks its position of {@code untilMillis} as stale. */
+  public static Event createPositionMark(String source, long untilMillis) {
+    Event.Key key = new Event.Key(Scope.ofSource(source), Event.Type.STALE_MARK, null, 0, 0);
+    return Event.createRemoval(key, source, new Event.Receipts(0, 0), untilMillis);
+  }
+
+  /**
+   * A value that a local operator has set outranks every federate's, and a clearing earlier ones.
+   */
+  static Decisions combineAmendments(Decisions local, Decisions federated) {
+    return federated.equals(Decisions.NONE)
+        ? local
+        : local
+            .withOrigins(
+                local.affiliation() == null ? Origin.NONE : local.affiliationOrigin(),
+                local.label() == null ? Origin.NONE : local.labelOrigin())
+            .inheritFrom(local.mergeAmendments(federated));
   }
 
   /**
@@ -61,6 +126,31 @@ public final class FederatedFacts {
     return MergedFacts.selectScopes(facts, isOwn)
         .withPosition(null)
         .withAmendments(MergedFacts.selectScopes(facts, isOwn.or(isFromFederate)).amendments());
+  }
+
+  /** Returns whether the track still has the id for which {@code source} has reported. */
+  public static boolean isOfTrack(TrackFacts facts, String source) {
+    return MergedFacts.isMerged(facts, Scope.getAliasId(source));
+  }
+
+  /** Returns the time up to which the claims of {@code scope} are those of an earlier object. */
+  public static long getObjectStartMillis(TrackFacts facts, Scope scope) {
+    Stream<Long> clearingTimes =
+        facts.amendments().stream()
+            .filter(amendments -> amendments.scope().equals(scope))
+            .map(Amendments::decisions)
+            .flatMap(amended -> Stream.of(amended.affiliationOrigin(), amended.labelOrigin()))
+            .filter(origin -> origin.operator().isEmpty())
+            .map(Origin::decidedAtMillis);
+    long clearedAtMillis = clearingTimes.reduce(0L, Math::max);
+    return facts.drops().stream()
+        .filter(drop -> drop.scope().equals(scope) && !drop.isByOperator() && !scope.isFederated())
+        .mapToLong(
+            drop ->
+                drop.origin().equals(Origin.NONE)
+                    ? drop.droppedAtMillis()
+                    : Math.min(drop.droppedAtMillis(), clearedAtMillis))
+        .reduce(0, Math::max);
   }
 
   /** Returns whether the two differ at most in the times at which sources have repeated a value. */

@@ -1,6 +1,5 @@
 package org.trackpicture.core.facts;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -80,38 +79,6 @@ public final class MergedFacts {
     return merge == null
         ? 0
         : Math.max(merge.startedAtMillis(), getMergedAtMillis(facts, merge.primaryId()));
-  }
-
-  /**
-   * Returns {@code facts} with the events that give its alerts in a cluster without its merges. An
-   * alias's alert counts as received at the merge, so that no earlier removal of the primary ends
-   * it.
-   */
-  public static TrackFacts flattenEvents(TrackFacts facts) {
-    if (facts.merges().isEmpty()) {
-      return facts;
-    }
-    List<Event> events = new ArrayList<>();
-    List<Event> expiredEvents = new AlertOrder(facts).expireEndedAlerts().events();
-    for (int index = 0; index < expiredEvents.size(); index++) {
-      Event event = expiredEvents.get(index);
-      String aliasId = event.key().scope().trackId();
-      if (aliasId.isEmpty()) {
-        events.add(facts.events().get(index));
-      } else if (event.isAlert()) {
-        List<String> sources =
-            event.sources().stream().map(name -> Scope.getSourceName(name) + " (merged)").toList();
-        long firstMillis =
-            Math.max(event.receipts().firstMillis(), getMergedAtMillis(facts, aliasId));
-        Event.Receipts receipts =
-            new Event.Receipts(firstMillis, event.receipts().lastFeedMillis());
-        boolean isExpired = event.isExpired() || !isMerged(facts, aliasId);
-        events.add(
-            new Event(
-                event.key(), sources, receipts, event.untilMillis(), isExpired, event.content()));
-      }
-    }
-    return facts.withEvents(List.copyOf(events));
   }
 
   /** Each merge leads to a smaller id, so the recursion ends. */

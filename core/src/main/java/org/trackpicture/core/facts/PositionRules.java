@@ -117,10 +117,14 @@ final class PositionRules {
     // A feed that has restarted cannot know that its sensor has reused a number meanwhile.
     boolean isOwnId = Scope.getAliasId(report.source()).isEmpty();
     boolean isTrackNumber =
-        isOwnId && !isExact && held.id().startsWith(TrackState.TRACK_NUMBER_PREFIX);
+        isOwnId
+            && !isExact
+            && held.id().startsWith(TrackState.TRACK_NUMBER_PREFIX)
+            && !Scope.isFederateSource(report.source());
     if ((report.quality().startsTrack()
             && isOwnId
-            && (intervalMillis > NEW_TRACK_REPETITION_MILLIS || !isReachable))
+            && (intervalMillis > NEW_TRACK_REPETITION_MILLIS || !isReachable)
+            && ImportAdmission.canEndObject(report.source(), held, batch))
         || (isTrackNumber && followsWithdrawal(held, report))) {
       return new Verdict(Outcome.STARTS_TRACK, position);
     }
@@ -142,9 +146,10 @@ final class PositionRules {
         return new Verdict(Outcome.STARTS_TRACK, position);
       }
     }
-    if (!isExact
-        && intervalMillis < getGoodPositionMillis(attributes)
-        && mustWait(held, report, isReachable)) {
+    if (ImportAdmission.mustYield(attributes, report, isReachable, intervalMillis)
+        || (!isExact
+            && intervalMillis < getGoodPositionMillis(attributes)
+            && mustWait(held, report, isReachable))) {
       return Verdict.KEEPS;
     }
     Accuracy accuracy = hysteresis.selectAccuracy(report, attributes.getAccuracy());
@@ -163,9 +168,12 @@ final class PositionRules {
                 : quality));
   }
 
-  /** A federate sends a confirmed jump only once. Between merged ids, a jump ends a false merge. */
+  /**
+   * A federate sends a confirmed jump only once, and its position cannot refute a local source.
+   * Between merged ids, a jump ends a false merge.
+   */
   private static boolean isJudgedByFederate(Attributes held, Request.Report report) {
-    return Scope.isFederateSource(report.source())
+    return (Scope.isFederateSource(report.source()) || Scope.isFederateSource(held.source()))
         && (report.source().equals(held.source()) || held.getMergedIds().isEmpty());
   }
 

@@ -33,6 +33,9 @@ final class ReportingSources {
   private final class SourceHistory {
     private Observation latest;
 
+    /** The newest observation time of any source when {@link #latest} arrived. */
+    private long newestTimeAtArrival;
+
     /** It is 0 until the source's second report. */
     private long intervalMillis;
 
@@ -105,9 +108,16 @@ final class ReportingSources {
       histories.put(reportingSource, new SourceHistory(held.observation()));
       historiesByTrack.put(held.id(), histories);
     }
-    histories
-        .computeIfAbsent(report.source(), unused -> new SourceHistory(report.observation()))
-        .addReport(report);
+    SourceHistory history =
+        histories.computeIfAbsent(
+            report.source(), unused -> new SourceHistory(report.observation()));
+    if (report.observation().time() >= history.latest.time()) {
+      history.newestTimeAtArrival = held.observation().time();
+      for (SourceHistory other : histories.values()) {
+        history.newestTimeAtArrival = Math.max(history.newestTimeAtArrival, other.latest.time());
+      }
+    }
+    history.addReport(report);
   }
 
   /**
@@ -143,8 +153,10 @@ final class ReportingSources {
     for (Map.Entry<String, SourceHistory> entry :
         historiesByTrack.getOrDefault(report.trackId(), Map.of()).entrySet()) {
       long intervalMillis = entry.getValue().intervalMillis;
+      long heardTime =
+          Math.max(entry.getValue().latest.time(), entry.getValue().newestTimeAtArrival);
       if (!Scope.isFederateSource(entry.getKey())
-          && precision.toMillis(report.observation().time() - entry.getValue().latest.time())
+          && precision.toMillis(report.observation().time() - heardTime)
               <= (intervalMillis == 0
                   ? MAX_SCAN_MILLIS
                   : OVERDUE_INTERVAL_COUNT * intervalMillis)) {

@@ -271,6 +271,9 @@ public final class Sequencer {
     Admission.Admitted admitted =
         admission.admitRequest(request, held, heldFacts, verdict, nowMillis);
     TrackFacts facts = admitted == null ? heldFacts : heldFacts.joinFacts(admitted.facts());
+    boolean endsObject =
+        held != null && (held.isExpired() || verdict.outcome() == Outcome.STARTS_TRACK);
+    facts = ImportAdmission.confineImport(request, heldFacts, facts, endsObject, nowMillis);
     if (facts.position() == null) {
       facts = facts.withPosition(createPlaceholder(facts));
     }

@@ -90,7 +90,10 @@ final class TrackExpiry {
             Math.max(endedAtMillis, facts.getLastRemovalMillis()),
             clusterTimeMillis - settings.expiryMillis());
     batch.collectTombstone(tombstone);
-    batch.addRecord(new CollectedId(Hashes.hashText(tombstone.id()), endedAtMillis));
+    // A federate can share such a track again with an unchanged position.
+    if (FederatedFacts.findUnsharingFederate(facts, settings) == null) {
+      batch.addRecord(new CollectedId(Hashes.hashText(tombstone.id()), endedAtMillis));
+    }
     versions.quota.onCollected(tombstone);
   }
 

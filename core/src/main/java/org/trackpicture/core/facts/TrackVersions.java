@@ -76,6 +76,7 @@ public final class TrackVersions {
   static TrackState markRevival(TrackState contents, TrackFacts facts) {
     long timeMillis =
         Math.max(facts.getLastReportMillis(), facts.getDroppedAtMillis(Scope.OWN) + 1);
+    timeMillis = Math.max(timeMillis, FederatedFacts.getLastDropMillis(facts) + 1);
     for (Event event : facts.events()) {
       timeMillis = Math.max(timeMillis, event.isAlert() ? event.receipts().getLastMillis() : 0);
     }

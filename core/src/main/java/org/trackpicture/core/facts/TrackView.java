@@ -65,7 +65,6 @@ public record TrackView(
                     && !alertOrder.isCancellation(event));
   }
 
-  /** A value that a local operator has set or cleared outranks every federate's. */
   static Decisions selectAmendments(TrackFacts facts) {
     Decisions local = Decisions.NONE;
     Decisions federated = Decisions.NONE;
@@ -86,9 +85,7 @@ public record TrackView(
         federated = federated.mergeAmendments(amendments.decisions());
       }
     }
-    return federated.equals(Decisions.NONE)
-        ? local
-        : local.removeOwnersClearing().inheritFrom(local.mergeAmendments(federated));
+    return FederatedFacts.combineAmendments(local, federated);
   }
 
   private static Origin findDropOrigin(TrackFacts facts) {

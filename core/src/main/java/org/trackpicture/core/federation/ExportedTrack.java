@@ -23,6 +23,10 @@ record ExportedTrack(String id, Statement statement, @Nullable Position position
   private static final Position ORIGIN =
       new Position(new Observation(0, 0, 0, 0, 0, 0), Quality.NONE, "", 0, true);
 
+  static ExportedTrack createRetraction(String id) {
+    return new ExportedTrack(id, Statement.RETRACTION, null);
+  }
+
   void writeTo(@Nullable ExportedTrack previous, ByteWriter writer) {
     Position base = getBasePosition(previous);
     boolean hasStatement = previous == null || !statement.equals(previous.statement);

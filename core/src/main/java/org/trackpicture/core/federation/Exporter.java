@@ -4,22 +4,17 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Federate;
-import org.trackpicture.core.facts.FederatedFacts;
-import org.trackpicture.core.facts.MergedFacts;
-import org.trackpicture.core.facts.Position;
-import org.trackpicture.core.facts.Scope;
-import org.trackpicture.core.facts.TrackFacts;
-import org.trackpicture.core.facts.TrackView;
-import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Field;
-import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.core.facts.Claim;
+import org.trackpicture.core.facts.SourceFacts;
+import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteWriter;
 
@@ -33,32 +28,67 @@ final class Exporter {
 
   private static final int MAX_FRAME_BYTES = 16_384;
 
-  private record Unsent(TrackState state, long changedAtMillis) {}
+  /** {@code state} is null for a tombstone that has been collected. */
+  private record Unsent(@Nullable TrackState state, long changedAtMillis) {}
 
-  /** {@code attributes} are those of the version from which {@code track} was computed. */
-  private record Sent(long number, ExportedTrack track, Attributes attributes) {}
+  /** {@code track} was computed from {@code state}. */
+  private record Sent(long number, ExportedTrack track, TrackState state) {}
 
   final int subscription;
   private final LocalCluster cluster;
-  private final Federate federate;
+  private final ExportRules rules;
   private final int maxTrackCount;
   private final Map<String, Unsent> unsentAlerts = new LinkedHashMap<>();
   private final Map<String, Unsent> unsentChanges = new LinkedHashMap<>();
   private final Map<String, Unsent> unsentInitialStates = new LinkedHashMap<>();
   private final Map<String, Sent> sentById = new HashMap<>();
-  private final Set<String> withheldIds = new HashSet<>();
+  private final Set<String> sentTombstoneIds = new LinkedHashSet<>();
+  private final Set<String> withheldIds = new LinkedHashSet<>();
+
+  /** The unsent tracks that the quota admits whatever the order of the stream. */
+  private final Set<String> reservedIds = new HashSet<>();
+
+  private final Interval collectionInterval = new Interval();
   private long nextNumber;
   private long frameMillis;
 
   Exporter(LocalCluster cluster, Federate federate, int subscription, int maxTrackCount) {
     this.cluster = cluster;
-    this.federate = federate;
+    rules = new ExportRules(federate, cluster.settings());
     this.subscription = subscription;
     this.maxTrackCount = maxTrackCount;
     frameMillis = cluster.clock().getMonotonicMillis();
     for (int shard = 0; shard < cluster.settings().getShardCount(); shard++) {
       cluster.picture().getTracks(shard).forEach(state -> addState(state, unsentInitialStates));
     }
+    reserveOldestTracks();
+  }
+
+  /** An earlier stream has filled the quota in the order of creation, and its tracks must stay. */
+  private void reserveOldestTracks() {
+    List<TrackState> states =
+        unsentInitialStates.values().stream()
+            .flatMap(unsent -> Stream.ofNullable(unsent.state()))
+            .filter(rules::isLikelyExport)
+            .toList();
+    if (states.size() > maxTrackCount) {
+      states.stream()
+          .map(state -> Map.entry(state.id(), estimateCreatedAtMillis(state)))
+          .sorted(Map.Entry.comparingByValue())
+          .limit(Math.max(0, maxTrackCount))
+          .forEach(oldest -> reservedIds.add(oldest.getKey()));
+    }
+  }
+
+  private static long estimateCreatedAtMillis(TrackState state) {
+    long timeMillis = Long.MAX_VALUE;
+    for (SourceFacts source : state.attributes().facts().facts().sources()) {
+      timeMillis = Math.min(timeMillis, source.lastReportAtMillis());
+      for (Claim claim : source.claims()) {
+        timeMillis = Math.min(timeMillis, claim.firstKnownAtMillis());
+      }
+    }
+    return timeMillis;
   }
 
   void onChanged(TrackState state) {
@@ -70,10 +100,8 @@ final class Exporter {
 
   private void addState(TrackState state, Map<String, Unsent> ordinaryQueue) {
     String id = state.id();
-    TrackFilter filter = federate.filter();
-    if (filter == null
-        || (!sentById.containsKey(id)
-            && (state.dropped() || !filter.containsPosition(state.observation())))) {
+    if (!sentById.containsKey(id) && !rules.canExport(state)) {
+      reservedIds.remove(id);
       unsentAlerts.remove(id);
       unsentChanges.remove(id);
       withheldIds.remove(id);
@@ -95,24 +123,31 @@ final class Exporter {
   /** The frame exceeds {@code capacityBytes} by at most one track. */
   GatewayMessage.Frame createFrame(int capacityBytes, long pictureLagMillis, long nowMillis) {
     frameMillis = nowMillis;
+    queueWithheldTracks();
+    if (collectionInterval.isDue(nowMillis, TimeBase.RESULT_BOUND_MILLIS)) {
+      sentTombstoneIds.stream()
+          .filter(id -> cluster.picture().findTrack(id) == null)
+          .forEach(id -> unsentChanges.putIfAbsent(id, new Unsent(null, nowMillis)));
+    }
     ByteWriter writer = new ByteWriter();
     int maxBytes = Math.min(capacityBytes, MAX_FRAME_BYTES);
     int trackCount = 0;
     long oldestMillis = nowMillis;
     for (Map<String, Unsent> queue : List.of(unsentAlerts, unsentChanges, unsentInitialStates)) {
-      Iterator<Unsent> waiting = queue.values().iterator();
+      Iterator<Map.Entry<String, Unsent>> waiting = queue.entrySet().iterator();
       // The initial states always get a part, so that the stream becomes complete.
       int limitBytes =
           queue == unsentChanges && !unsentInitialStates.isEmpty() ? maxBytes * 3 / 4 : maxBytes;
       while (waiting.hasNext()
           && writer.getLength() < limitBytes
           && trackCount++ < MAX_TRACKS_PER_FRAME) {
-        writeTrack(waiting.next().state(), writer);
+        Map.Entry<String, Unsent> next = waiting.next();
+        writeTrack(next.getKey(), next.getValue().state(), writer);
         waiting.remove();
       }
       oldestMillis =
           waiting.hasNext()
-              ? Math.min(oldestMillis, waiting.next().changedAtMillis())
+              ? Math.min(oldestMillis, waiting.next().getValue().changedAtMillis())
               : oldestMillis;
     }
     return new GatewayMessage.Frame(
@@ -124,90 +159,63 @@ final class Exporter {
         writer.toByteArray());
   }
 
-  private void writeTrack(TrackState state, ByteWriter writer) {
-    Sent sent = sentById.get(state.id());
-    Statement statement = computeStatement(state, sent);
-    withheldIds.remove(state.id());
-    if (sent == null && !statement.isSupported()) {
-      return;
+  /** Gives the room in the quota to the tracks that have waited longest. */
+  private void queueWithheldTracks() {
+    while (!withheldIds.isEmpty() && sentById.size() + reservedIds.size() < maxTrackCount) {
+      String id = withheldIds.iterator().next();
+      withheldIds.remove(id);
+      TrackState state = cluster.picture().findTrack(id);
+      if (state != null) {
+        reservedIds.add(id);
+        addState(state, unsentChanges);
+      }
     }
-    if (sent == null
-        && sentById.size() >= maxTrackCount * (state.attributes().isAlert() ? 2L : 1L)) {
-      withheldIds.add(state.id());
-      return;
-    }
+  }
+
+  private void writeTrack(String id, @Nullable TrackState state, ByteWriter writer) {
+    Sent sent = sentById.get(id);
+    ExportedTrack previous = sent == null ? null : sent.track();
     ExportedTrack track =
-        new ExportedTrack(
-            state.id(),
-            statement,
-            statement.isSupported() ? findPosition(state, statement, sent) : null);
+        state == null
+            ? ExportedTrack.createRetraction(id)
+            : sent != null && isMove(sent.state(), state)
+                ? rules.selectMove(state, sent.track())
+                : rules.selectExport(state, previous);
+    boolean isSupported = track.statement().isSupported();
+    if (!reservedIds.remove(id)
+        && sent == null
+        && isSupported
+        && sentById.size() + reservedIds.size()
+            >= maxTrackCount * (track.statement().hasAlert() ? 2L : 1L)) {
+      withheldIds.add(id);
+      return;
+    }
+    withheldIds.remove(id);
+    if (sent == null && !isSupported) {
+      return;
+    }
     long number = sent == null ? nextNumber++ : sent.number();
-    if (sent == null || !track.equals(sent.track())) {
-      track.writeTo(sent == null ? null : sent.track(), writer.writeUnsigned(number));
+    if (!track.equals(previous)) {
+      track.writeTo(previous, writer.writeUnsigned(number));
       cluster.counters().incrementCounter("federation_exported_updates");
     }
-    if (statement.isSupported()) {
-      sentById.put(state.id(), new Sent(number, track, state.attributes()));
-    } else {
-      sentById.remove(state.id());
+    sentTombstoneIds.remove(id);
+    if (state == null || !isSupported) {
+      sentById.remove(id);
+      return;
+    }
+    sentById.put(id, new Sent(number, track, state));
+    if (state.dropped()) {
+      sentTombstoneIds.add(id);
     }
   }
 
-  private Statement computeStatement(TrackState state, @Nullable Sent sent) {
-    Attributes attributes = state.attributes();
-    TrackFilter filter = Objects.requireNonNull(federate.filter());
-    if (state.isExpired() || !filter.containsPosition(state.observation())) {
-      return Statement.RETRACTION;
-    }
-    if (sent != null
+  private static boolean isMove(TrackState earlier, TrackState state) {
+    return !earlier.dropped()
         && !state.dropped()
-        && attributes.withQuality(sent.attributes().quality()).equals(sent.attributes())) {
-      return sent.track().statement();
-    }
-    TrackFacts facts = TrackFacts.deriveFacts(state, cluster.settings());
-    TrackFacts ownFacts = FederatedFacts.selectOwnFacts(facts, federate.name());
-    if (ownFacts.withMerges(List.of()).equals(TrackFacts.NONE) || !hasPermittedMarkings(facts)) {
-      return Statement.RETRACTION;
-    }
-    // A filter on values that the federate has stated would let its imports and exports oscillate.
-    TrackView ownView = TrackView.computeView(ownFacts, cluster.settings());
-    Attributes filtered =
-        ownFacts.sources().isEmpty()
-            ? attributes
-            : new Attributes(
-                ownView, attributes.quality(), "", attributes.facts(), attributes.lineage(), false);
-    if (Stream.concat(Stream.of(state.id()), attributes.getMergedIds().stream())
-        .map(id -> new TrackState(id, 0, 0, 0, state.observation(), filtered, false))
-        .noneMatch(filter::matchesValues)) {
-      return Statement.RETRACTION;
-    }
-    Statement statement =
-        Statement.fromFacts(
-            FederatedFacts.selectOwnFacts(MergedFacts.flattenEvents(facts), federate.name()),
-            ownView);
-    return state.dropped() ? statement.toUnsupported() : statement;
-  }
-
-  private boolean hasPermittedMarkings(TrackFacts facts) {
-    return facts.sources().stream()
-        .map(source -> source.findClaim(Field.MARKING))
-        .filter(claim -> claim != null && Field.isKnown(claim.value()))
-        .allMatch(claim -> federate.markings().contains((String) claim.value()));
-  }
-
-  /**
-   * An imported position crosses once with an own alert, without which a third cluster has no
-   * track.
-   */
-  private @Nullable Position findPosition(
-      TrackState state, Statement statement, @Nullable Sent sent) {
-    Attributes attributes = state.attributes();
-    String origin = Scope.ofSource(attributes.source()).cluster();
-    if (!origin.isEmpty() && (!statement.hasAlert() || origin.equals(federate.name()))) {
-      return null;
-    }
-    return !origin.isEmpty() && sent != null && sent.track().position() != null
-        ? sent.track().position()
-        : Position.fromVersion(state, !attributes.isAlert()).withSource("");
+        && state
+            .attributes()
+            .withQuality(earlier.attributes().quality())
+            .equals(earlier.attributes());
   }
 }

@@ -102,6 +102,9 @@ public final class Federation {
       applyFederates(rosterFederates, nowMillis);
     }
     boolean isRefreshDue = refreshInterval.isDue(nowMillis, TimeBase.RELAY_HEARTBEAT_MILLIS);
+    if (isRefreshDue) {
+      assignRevokedFederates();
+    }
     if (isRefreshDue && statesByName.values().stream().anyMatch(state -> state.gateway != null)) {
       pictureLagMillis = computePictureLagMillis();
     }
@@ -133,12 +136,35 @@ public final class Federation {
       state.asOfMillis = state.status == null ? nowMillis : state.asOfMillis;
       if (hasOtherNames || state.gateway == null || !state.gateway.federate.equals(federate)) {
         state.gateway =
-            federate.localGatewayNames().contains(postName)
+            federate.localGatewayNames().contains(postName) && !federate.isRevoked()
                 ? new Gateway(cluster, federate, detailFilter)
                 : null;
       }
       if (state.gateway != null) {
         state.gateway.links.forEach(link -> linksByKey.put(link.publicKey, link));
+      }
+    }
+  }
+
+  /**
+   * The two fastest posts that remain remove a revoked federate's tracks, since it needs no key.
+   */
+  private void assignRevokedFederates() {
+    for (Federate federate : federates) {
+      if (federate.isRevoked()) {
+        State state = Objects.requireNonNull(statesByName.get(federate.name()));
+        int postId = cluster.postId();
+        boolean isAssigned =
+            Federate.selectGateways(
+                    cluster.roster().get(),
+                    post ->
+                        (post.id() == postId || view.isReachable(post.id()))
+                            && !view.isDegraded(post.id()))
+                .stream()
+                .anyMatch(post -> post.id() == postId);
+        if (isAssigned != (state.gateway != null)) {
+          state.gateway = isAssigned ? new Gateway(cluster, federate, detailFilter) : null;
+        }
       }
     }
   }

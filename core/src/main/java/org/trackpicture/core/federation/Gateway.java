@@ -21,6 +21,7 @@ final class Gateway {
   private @Nullable GatewayLink importingLink;
   private int subscriptionCount;
   private long nextSubscriptionMillis;
+  private long lastRunMillis;
 
   Gateway(LocalCluster cluster, Federate federate, UnaryOperator<String> detailFilter) {
     this.cluster = cluster;
@@ -37,7 +38,11 @@ final class Gateway {
    * @param otherImporterId another post that imports from the federate, or -1
    */
   void runDueTasks(long pictureLagMillis, int otherImporterId, long nowMillis) {
-    Importer importer = pictureLagMillis < 0 ? null : selectImporter(otherImporterId, nowMillis);
+    // Another post can have imported later states than those that have waited for this one.
+    boolean wasPaused = nowMillis - lastRunMillis > GatewayLink.TIMEOUT_MILLIS;
+    lastRunMillis = nowMillis;
+    Importer importer =
+        pictureLagMillis < 0 || wasPaused ? null : selectImporter(otherImporterId, nowMillis);
     if (importer != null) {
       if (auditInterval.isDue(nowMillis, TimeBase.REFRESH_INTERVAL_MILLIS)
           && (federate.isRevoked() || findImporter(nowMillis) != null)) {

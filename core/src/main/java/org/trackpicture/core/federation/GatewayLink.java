@@ -47,6 +47,7 @@ final class GatewayLink implements LinkListener {
   private long nextHeartbeatMillis;
   private long nextFrameMillis;
   private long nextStreamMillis;
+  private long subscribedAtMillis;
   private long heardAtMillis = Long.MIN_VALUE / 2;
 
   /** The time until which the received bytes would occupy a link of twice the rate. */
@@ -100,7 +101,11 @@ final class GatewayLink implements LinkListener {
   @Override
   public void onMessage(int senderId, Channel channel, byte[] bytes) {
     try {
+      int subscription = lastMessage.subscription();
       lastMessage = RecordCodec.decode(bytes, GatewayMessage.class);
+      if (lastMessage.subscription() != subscription) {
+        subscribedAtMillis = cluster.clock().getMonotonicMillis();
+      }
       GatewayMessage.Frame frame = lastMessage.frame();
       if (frame != null && importer != null && frame.subscription() == importer.subscription) {
         importer.onFrame(
@@ -147,6 +152,9 @@ final class GatewayLink implements LinkListener {
     if (exporter != null) {
       exporter.onChanged(state);
     }
+    if (importer != null) {
+      importer.onChanged(state);
+    }
   }
 
   /** {@code pictureLagMillis} is negative if this post cannot export. */
@@ -156,11 +164,13 @@ final class GatewayLink implements LinkListener {
     if (exporter != null && exporter.subscription != lastMessage.subscription()) {
       exporter = null;
     }
-    // A new stream reads the whole picture, so a federate cannot start one at any rate.
+    // A new stream reads the whole picture, so a federate cannot start one at any rate. It
+    // must not be older than the previous stream, which has been silent for a timeout.
     if (isReady
         && exporter == null
         && lastMessage.subscription() != 0
-        && nowMillis >= nextStreamMillis) {
+        && nowMillis >= nextStreamMillis
+        && nowMillis - pictureLagMillis >= subscribedAtMillis - TIMEOUT_MILLIS) {
       nextStreamMillis = nowMillis + TIMEOUT_MILLIS;
       exporter =
           new Exporter(cluster, federate, lastMessage.subscription(), lastMessage.maxTrackCount());

@@ -3,13 +3,16 @@ package org.trackpicture.core.federation;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.facts.Amendments;
 import org.trackpicture.core.facts.Drop;
 import org.trackpicture.core.facts.Event;
+import org.trackpicture.core.facts.ExportedEvents;
 import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.TrackFacts;
@@ -48,15 +51,22 @@ final class ImportRules {
 
   /**
    * An id that is not global gets the name of its cluster, which it loses when it returns there.
+   *
+   * @param localIdsByHash the ids for which {@link #findExportedHash} has a result
    */
-  static String convertId(String id, Federate federate, List<Federate> allFederates) {
+  static String convertId(
+      String id,
+      Federate federate,
+      List<Federate> allFederates,
+      Map<String, String> localIdsByHash) {
     String localPrefix = federate.localName() + ":";
     String hashed = hashId(id, federate);
     if (!isValid(id)) {
       return hashed;
     }
     if (id.startsWith(localPrefix) && !id.equals(localPrefix)) {
-      return id.substring(localPrefix.length());
+      String localId = id.substring(localPrefix.length());
+      return localIdsByHash.getOrDefault(localId, localId);
     }
     boolean isGlobal =
         GLOBAL_PREFIXES.stream().anyMatch(id::startsWith)
@@ -70,7 +80,20 @@ final class ImportRules {
   }
 
   static String hashId(String id, Federate federate) {
-    return federate.name() + ":" + Long.toHexString(Hashes.hashText(id));
+    return federate.name() + ":" + formatHash(id);
+  }
+
+  private static String formatHash(String id) {
+    return Long.toHexString(Hashes.hashText(id));
+  }
+
+  /** Returns the hash that replaces {@code localId} at {@code federate} for its length, or null. */
+  static @Nullable String findExportedHash(String localId, Federate federate) {
+    // A character takes at most three bytes.
+    return 3 * (federate.localName().length() + 1 + localId.length()) <= MAX_TEXT_BYTES
+            || isValid(federate.localName() + ":" + localId)
+        ? null
+        : formatHash(localId);
   }
 
   /**
@@ -95,10 +118,10 @@ final class ImportRules {
         "a track has too many events or drops");
     Scope scope = Scope.ofSource(source);
     // In a federate's scope, only a drop by an operator is final.
-    List<Drop> drops = new ArrayList<>();
+    TrackFacts converted = TrackFacts.NONE;
     for (Drop drop : facts.drops()) {
       Origin origin = drop.isByOperator() ? convertOrigin(drop.origin(), source) : Origin.NONE;
-      drops.add(new Drop(scope, true, drop.droppedAtMillis(), origin));
+      converted = converted.joinDrop(new Drop(scope, true, drop.droppedAtMillis(), origin));
     }
     List<Amendments> amendments = new ArrayList<>();
     for (Amendments stated :
@@ -109,7 +132,6 @@ final class ImportRules {
       Origin ofLabel = convertOrigin(decisions.labelOrigin(), source);
       amendments.add(new Amendments(scope, decisions.withOrigins(ofAffiliation, ofLabel)));
     }
-    List<Event> events = new ArrayList<>();
     for (Event event : facts.events()) {
       require(event.sources().size() <= MAX_DECISION_COUNT, "an event has too many sources");
       require(
@@ -122,17 +144,38 @@ final class ImportRules {
       event.sources().forEach(ImportRules::checkText);
       checkText(event.content().cotType());
       Event moved = event.moveEvent(unused -> scope, name -> source + "/" + name);
-      events.add(moved.withDetail(detailFilter.apply(event.content().detail())));
+      converted =
+          converted.joinEvent(
+              convertStaleMark(moved).withDetail(detailFilter.apply(event.content().detail())));
     }
     return new Statement(
         statement.isSupported(),
         statement.isReported(),
         statement.isWithdrawn(),
         statement.values().removeUnknownValues(),
-        TrackFacts.NONE
-            .withAmendments(List.copyOf(amendments))
-            .withDrops(List.copyOf(drops))
-            .withEvents(List.copyOf(events)));
+        // A gateway of release 0.4.0 does not mark them.
+        ExportedEvents.markEndedAlerts(converted).withAmendments(List.copyOf(amendments)));
+  }
+
+  /**
+   * Only {@link Statement#isWithdrawn} marks a position, so a stale mark keeps its other effect.
+   */
+  private static Event convertStaleMark(Event event) {
+    Event.Key key = event.key();
+    return key.type() != Event.Type.STALE_MARK
+        ? event
+        : new Event(
+            new Event.Key(
+                key.scope(),
+                Event.Type.CANCELLATION,
+                key.kind(),
+                key.statedAtMillis(),
+                key.contentHash()),
+            event.sources(),
+            event.receipts(),
+            event.untilMillis(),
+            event.isExpired(),
+            event.content());
   }
 
   private static Origin convertOrigin(Origin origin, String source) {

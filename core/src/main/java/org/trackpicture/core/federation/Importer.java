@@ -2,6 +2,7 @@ package org.trackpicture.core.federation;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.facts.FederatedFacts;
-import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.SourceFacts;
@@ -32,8 +32,8 @@ import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * Holds the newest state of each track of one stream from a federate, and submits it to its owner
- * until it is saved. A move is an ordinary report. An audit compares the picture with the stream,
- * so that it also becomes right after another gateway's imports, or a stream that has ended.
+ * until it is saved. A move is an ordinary report. An {@link ImportAudit} makes the picture right
+ * after another gateway's imports, or a stream that has ended.
  */
 final class Importer {
   private static final int MAX_BURST_MILLIS = 250;
@@ -51,10 +51,16 @@ final class Importer {
     @Nullable Position position;
     boolean needsFacts;
     boolean isAdmitted;
-    boolean isRefused;
 
     /** The fields that this importer has claimed. */
     int fieldMask;
+
+    long reportedAtMillis;
+
+    /** A request that the owner has refused as too early, and that later states wait for. */
+    @Nullable Request earlyRequest;
+
+    long earlyUntilMillis;
 
     /** The cluster time that orders the last submitted statement. */
     long statedAtMillis;
@@ -77,15 +83,15 @@ final class Importer {
   private final Set<Entry> waitingAlerts = new LinkedHashSet<>();
   private final Set<Entry> waitingTracks = new LinkedHashSet<>();
   private final Set<Entry> failedTracks = new LinkedHashSet<>();
+  private final Set<Entry> refusedTracks = new HashSet<>();
+  private final Set<Entry> overQuotaTracks = new LinkedHashSet<>();
   private final Interval retryInterval = new Interval();
+  private final ImportAudit audit;
 
-  /** The tracks and tombstones that this federate has moved last. */
-  private final int[] heldCountsByShard;
+  /** The tombstones of tracks that another stream had selected for a full quota. */
+  private int displacedCount;
 
-  private int heldCount;
-  private int auditedShard;
   private int submittedCount;
-  private int refusedCount;
   private int withheldCount;
   private boolean isComplete;
   private long streamAsOfMillis;
@@ -102,10 +108,7 @@ final class Importer {
     this.subscription = subscription;
     this.detailFilter = detailFilter;
     source = Scope.FEDERATE_PREFIX + federate.name();
-    heldCountsByShard = new int[cluster.settings().getShardCount()];
-    for (int shard = 0; shard < heldCountsByShard.length; shard++) {
-      auditShard(shard, 0);
-    }
+    audit = new ImportAudit(cluster, federate, this::isInconsistent);
     isComplete = federate.isRevoked();
   }
 
@@ -124,12 +127,15 @@ final class Importer {
         entriesByNumber.put(number, entry);
       }
       applyTrack(entry, track, frame.precision());
-      queueEntry(entry, sentAtMillis);
-      // Retracted tracks stay until that is saved, so a federate that floods reaches this limit
-      // too.
+      if (entry.statement.isSupported()
+          || entry.submittedAtMillis != 0
+          || cluster.picture().findTrack(entry.id) != null) {
+        queueEntry(entry, sentAtMillis);
+      } else if (!track.statement().isSupported()) {
+        removeEntry(entry);
+      }
       ImportRules.require(
-          Math.max(entriesById.size(), entriesByNumber.size())
-              <= 4L * federate.quota().maxTrackCount(),
+          entriesByNumber.size() <= 4L * federate.quota().maxTrackCount(),
           "the stream exceeds the quota");
     }
     isComplete |= frame.isComplete();
@@ -141,7 +147,11 @@ final class Importer {
   private Entry selectEntry(String exportedId) {
     Entry entry =
         entriesById.computeIfAbsent(
-            ImportRules.convertId(exportedId, federate, cluster.roster().get().federates()),
+            ImportRules.convertId(
+                exportedId,
+                federate,
+                cluster.roster().get().federates(),
+                audit.getLocalIdsByHash()),
             Entry::new);
     return entry.received != null && entry.received.statement().isSupported()
         ? entriesById.computeIfAbsent(ImportRules.hashId(exportedId, federate), Entry::new)
@@ -179,65 +189,52 @@ final class Importer {
     }
   }
 
+  private void removeEntry(Entry entry) {
+    entriesById.remove(entry.id, entry);
+    Stream.of(waitingAlerts, waitingTracks, failedTracks, refusedTracks, overQuotaTracks)
+        .forEach(entries -> entries.remove(entry));
+  }
+
+  void onChanged(TrackState state) {
+    audit.indexId(state.id());
+  }
+
   /** Call it once per {@link TimeBase#REFRESH_INTERVAL_MILLIS} while the stream is current. */
   void auditNextShard(long nowMillis) {
-    auditedShard = (auditedShard + 1) % heldCountsByShard.length;
-    auditShard(auditedShard, nowMillis);
-  }
-
-  private void auditShard(int shard, long nowMillis) {
-    int count = 0;
-    for (TrackState state : cluster.picture().getTracks(shard)) {
-      count += state.attributes().source().equals(source) ? 1 : 0;
-      if (isComplete) {
-        auditTrack(state, nowMillis);
+    audit.auditNextShard(isComplete, nowMillis);
+    for (String id :
+        audit.takeConfirmedIds(federate.isRevoked() ? nowMillis : streamAsOfMillis, nowMillis)) {
+      if (withheldCount > 0 && !entriesById.containsKey(id)) {
+        displacedCount = Math.min(displacedCount + 1, federate.quota().maxTrackCount());
       }
+      Entry entry = entriesById.computeIfAbsent(id, Entry::new);
+      entry.needsFacts = true;
+      queueEntry(entry, nowMillis);
     }
-    heldCount += count - heldCountsByShard[shard];
-    heldCountsByShard[shard] = count;
+    long freeCount = getMaxHeldCount(false) - audit.getHeldCount();
+    Stream.concat(
+            overQuotaTracks.stream().limit(Math.max(0, freeCount)),
+            audit.getHeldCount() < getMaxHeldCount(true) && audit.isAtFirstShard()
+                ? overQuotaTracks.stream().filter(entry -> entry.statement.hasAlert())
+                : Stream.empty())
+        .forEach(entry -> queueEntry(entry, nowMillis));
   }
 
-  private void auditTrack(TrackState state, long nowMillis) {
-    Entry entry = entriesById.get(state.id());
-    if (entry != null
-        && entry.statement.isSupported()
-        && nowMillis - entry.submittedAtMillis > SETTLING_MILLIS) {
-      TrackFacts stated = findFacts(state);
-      if ((!findPrimary(state).dropped()
-              || FederatedFacts.isRetracted(stated, Scope.ofSource(source)))
-          && !entry.statement.isHeldIn(stated, source)) {
-        entry.needsFacts = true;
-        queueEntry(entry, nowMillis);
-      }
+  private boolean isInconsistent(String id, TrackState state, long nowMillis) {
+    Entry entry = entriesById.get(id);
+    if (entry == null) {
+      return audit.showsImport(id, state);
     }
-    TrackFacts held = state.attributes().facts().facts();
-    for (SourceFacts claims : held.sources()) {
-      if (!state.dropped()
-          && claims.scope().cluster().equals(federate.name())
-          && (!FederatedFacts.isRetracted(held, claims.scope())
-              || (federate.isRevoked()
-                  && Statement.RETRACTION.needsCorrection(held, claims.scope())))) {
-        String id = claims.scope().trackId().isEmpty() ? state.id() : claims.scope().trackId();
-        if (!entriesById.containsKey(id)) {
-          queueEntry(entriesById.computeIfAbsent(id, Entry::new), nowMillis);
-        }
-      }
+    if (!id.equals(state.id())
+        || !entry.statement.isSupported()
+        || nowMillis - entry.submittedAtMillis <= SETTLING_MILLIS) {
+      return false;
     }
-  }
-
-  /** Returns the track that takes the requests for {@code state}. */
-  private TrackState findPrimary(TrackState state) {
-    String primaryId = state.attributes().findPrimaryId();
-    TrackState primary = primaryId == null ? null : cluster.picture().findTrack(primaryId);
-    return primary == null ? state : findPrimary(primary);
-  }
-
-  /** The facts of an alias are at its primary. */
-  private TrackFacts findFacts(TrackState state) {
-    TrackState primary = findPrimary(state);
-    return primary.id().equals(state.id())
-        ? TrackFacts.deriveFacts(state, cluster.settings())
-        : MergedFacts.extractAliasFacts(primary, state.id(), cluster.settings());
+    TrackFacts held = audit.findFacts(state);
+    return (!audit.findPrimary(state).dropped()
+            || (entry.statement.isLive()
+                && FederatedFacts.isRetracted(held, Scope.ofSource(source))))
+        && !entry.statement.isHeldIn(held, source);
   }
 
   /** Submits the waiting tracks for which the quota has room. */
@@ -289,53 +286,37 @@ final class Importer {
 
   private @Nullable Request createRequest(Entry entry, long nowMillis) {
     Statement statement = entry.statement;
+    if (entry.earlyRequest != null && statement.isLive() && nowMillis < entry.earlyUntilMillis) {
+      return entry.earlyRequest;
+    }
+    entry.earlyRequest = null;
+    overQuotaTracks.remove(entry);
     TrackState state = cluster.picture().findTrack(entry.id);
     long clusterMillis = cluster.clusterTime().getAsLong();
-    Position position = entry.position;
-    Precision precision = cluster.settings().precision();
-    if (position != null
-        && !statement.hasAlert()
-        && cluster
-            .settings()
-            .isExpired(position.observation(), position.quality(), clusterMillis)) {
-      position = null;
-    }
+    Position position = selectPosition(entry, state, clusterMillis);
+    // The audit submits it if another source brings the track.
     if (statement.isSupported()
-        && (position == null ? state == null || state.isExpired() : !admitTrack(entry, state))) {
+        && (position == null
+            ? state == null ? entry.submittedAtMillis == 0 : state.isExpired()
+            : !admitTrack(entry, state))) {
       return null;
     }
-    if (position != null
-        && state != null
-        && !state.isExpired()
-        && statement.endsObjectAt(precision.toMillis(state.observation().time()))) {
-      position =
-          position.withObservation(position.observation(), position.quality().withNewTrack());
-    }
-    // After a separation, the federate's track returns to its own position at an unchanged time.
-    if (position != null
-        && position.quality().isUndated()
-        && state != null
-        && state.attributes().source().equals(source)
-        && state.observation().time() == position.observation().time()
-        && !state.observation().equals(position.observation())) {
-      position = position.withMinTime(position.observation().time() + 1);
-      entry.position = position;
-      entry.needsFacts = true;
-    }
+    Precision precision = cluster.settings().precision();
     boolean isFirst = entry.submittedAtMillis == 0;
     boolean needsFacts =
         entry.needsFacts
             || !statement.isSupported()
+            || statement.isWithdrawn()
             || (isFirst
                 && (!statement.decisions().equals(TrackFacts.NONE)
                     || (state != null
-                        && findFacts(state).findSource(source) != null
-                        && !statement.isHeldIn(findFacts(state), source))));
+                        && audit.findFacts(state).findSource(source) != null
+                        && !statement.isHeldIn(audit.findFacts(state), source))));
     entry.submittedAtMillis = isFirst ? nowMillis : entry.submittedAtMillis;
     entry.fieldMask |= statement.values().getFieldMask();
     if (position != null) {
-      entry.statedAtMillis =
-          Math.max(entry.statedAtMillis, precision.toMillis(position.observation().time()));
+      entry.reportedAtMillis = precision.toMillis(position.observation().time());
+      entry.statedAtMillis = Math.max(entry.statedAtMillis, entry.reportedAtMillis);
       if (!needsFacts
           && statement.isReported()
           && position.enteredAtMillis() == 0
@@ -344,65 +325,120 @@ final class Importer {
             entry.id, position.observation(), source, statement.values(), position.quality());
       }
     }
-    TrackFacts held = state == null ? TrackFacts.NONE : findFacts(state);
+    entry.needsFacts = false;
+    entry.submittedAtMillis = nowMillis;
+    TrackFacts held = state == null ? TrackFacts.NONE : audit.findFacts(state);
+    return new Request.Facts(entry.id, createFacts(entry, position, held, clusterMillis));
+  }
+
+  private @Nullable Position selectPosition(
+      Entry entry, @Nullable TrackState state, long clusterMillis) {
+    Position position = entry.position;
+    if (position == null
+        || (!entry.statement.hasAlert()
+            && cluster
+                .settings()
+                .isExpired(position.observation(), position.quality(), clusterMillis))) {
+      return null;
+    }
+    if (state == null) {
+      return position;
+    }
+    long heldTime = state.observation().time();
+    if (entry.statement.endsObjectAt(cluster.settings().precision().toMillis(heldTime))) {
+      entry.needsFacts = true;
+      return position.withObservation(position.observation(), position.quality().withNewTrack());
+    }
+    // After a separation, the federate's track returns to its own position at an unchanged time.
+    if (position.quality().isUndated()
+        && state.attributes().source().equals(source)
+        && heldTime == position.observation().time()
+        && !state.observation().equals(position.observation())) {
+      entry.position = position.withMinTime(heldTime + 1);
+      entry.needsFacts = true;
+    }
+    return entry.position;
+  }
+
+  private TrackFacts createFacts(
+      Entry entry, @Nullable Position position, TrackFacts held, long clusterMillis) {
+    Scope scope = Scope.ofSource(source);
     SourceFacts heldClaims = held.findSource(source);
     if (heldClaims != null) {
       heldClaims.claims().forEach(claim -> entry.fieldMask |= claim.field().getBit());
-      entry.statedAtMillis =
-          Math.max(
-              entry.statedAtMillis, FederatedFacts.getLastActiveMillis(held, heldClaims.scope()));
+      entry.reportedAtMillis = Math.max(entry.reportedAtMillis, heldClaims.lastReportAtMillis());
     }
+    long earlierMillis =
+        Math.max(
+            FederatedFacts.getLastActiveMillis(held, scope),
+            FederatedFacts.getRetractedAtMillis(held, scope));
     // A sensor's clock can lead, and the owner would refuse a later time than it permits for that.
     entry.statedAtMillis =
         Math.min(
-            Math.max(entry.statedAtMillis + 1, clusterMillis),
+            Math.max(Math.max(entry.statedAtMillis, earlierMillis) + 1, clusterMillis),
             clusterMillis + ClusterSettings.MAX_FUTURE_MILLIS);
-    entry.needsFacts = false;
-    entry.submittedAtMillis = nowMillis;
+    Statement.History history =
+        new Statement.History(source, entry.fieldMask, entry.reportedAtMillis);
+    Precision precision = cluster.settings().precision();
     TrackFacts facts =
-        statement.createFacts(source, position, entry.fieldMask, entry.statedAtMillis, precision);
-    if (statement.isSupported() || federate.isRevoked()) {
-      facts = facts.joinFacts(statement.createCorrections(held, Scope.ofSource(source)));
-    }
-    return new Request.Facts(entry.id, facts);
+        entry.statement.createFacts(history, position, entry.statedAtMillis, precision);
+    // A retraction alone would leave the amendments that a merge here has inherited.
+    return federate.isRevoked()
+        ? facts.joinFacts(
+            entry
+                .statement
+                .toSupported()
+                .createFacts(history, null, entry.statedAtMillis, precision))
+        : facts;
+  }
+
+  private long getMaxHeldCount(boolean hasAlert) {
+    return federate.quota().maxTrackCount() * (hasAlert ? 2L : 1L) + displacedCount;
   }
 
   /** Applies the quota to a track that the picture lacks. An alert can use twice as much. */
   private boolean admitTrack(Entry entry, @Nullable TrackState state) {
     if (state == null && !entry.isAdmitted) {
-      if (heldCount >= federate.quota().maxTrackCount() * (entry.statement.hasAlert() ? 2L : 1L)) {
-        setRefused(entry, true);
+      if (audit.getHeldCount() >= getMaxHeldCount(entry.statement.hasAlert())) {
+        overQuotaTracks.add(entry);
         return false;
       }
-      heldCount++;
-      heldCountsByShard[cluster.settings().shardMap().getShard(entry.id)]++;
+      audit.countTrack(entry.id);
     }
     entry.isAdmitted = true;
     return true;
   }
 
   private void onResult(Entry entry, Request request, Result result) {
+    long nowMillis = cluster.clock().getMonotonicMillis();
     boolean isSaved = result instanceof Result.Saved || result instanceof Result.Superseded;
+    RefusalReason reason = result instanceof Result.Refused refused ? refused.reason() : null;
     entry.needsFacts |= !isSaved && request instanceof Request.Facts;
-    setRefused(entry, result instanceof Result.Refused && entry.statement.isSupported());
-    if (!isSaved
-        && !(result instanceof Result.Refused refused
-            && FINAL_REASONS.contains(refused.reason()))) {
+    if (entry.statement.isLive()
+        && (reason == RefusalReason.INVALID || reason == RefusalReason.IMPLAUSIBLE)) {
+      refusedTracks.add(entry);
+    } else {
+      refusedTracks.remove(entry);
+    }
+    // The leads of a sensor and of its cluster add up, so the newest state can always be too early.
+    if (reason == RefusalReason.FUTURE_TIMESTAMP && entry.earlyRequest == null) {
+      entry.earlyRequest = request;
+      entry.earlyUntilMillis = nowMillis + 2 * ClusterSettings.MAX_FUTURE_MILLIS;
+    }
+    if (!isSaved && (reason == null || !FINAL_REASONS.contains(reason))) {
       waitingTracks.remove(entry);
       waitingAlerts.remove(entry);
       failedTracks.add(entry);
+    } else if (request.equals(entry.earlyRequest)) {
+      entry.earlyRequest = null;
+      queueEntry(entry, nowMillis);
     } else if (!entry.statement.isSupported()
         && (entry.received == null || !entry.received.statement().isSupported())
         && !waitingTracks.contains(entry)
         && !waitingAlerts.contains(entry)
         && !failedTracks.contains(entry)) {
-      entriesById.remove(entry.id, entry);
+      removeEntry(entry);
     }
-  }
-
-  private void setRefused(Entry entry, boolean isRefused) {
-    refusedCount += Boolean.compare(isRefused, entry.isRefused);
-    entry.isRefused = isRefused;
   }
 
   /**
@@ -421,6 +457,9 @@ final class Importer {
         gatewayId,
         lagMillis,
         entriesByNumber.size(),
-        (int) Math.min(Integer.MAX_VALUE, (long) refusedCount + withheldCount));
+        (int)
+            Math.min(
+                Integer.MAX_VALUE,
+                (long) refusedTracks.size() + overQuotaTracks.size() + withheldCount));
   }
 }

@@ -9,6 +9,7 @@ import org.trackpicture.core.facts.Amendments;
 import org.trackpicture.core.facts.Claim;
 import org.trackpicture.core.facts.Drop;
 import org.trackpicture.core.facts.Event;
+import org.trackpicture.core.facts.ExportedEvents;
 import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.Scope;
@@ -25,7 +26,7 @@ import org.trackpicture.core.track.Precision;
 
 /**
  * What a cluster's own sources and operators state about a track, apart from its position. It does
- * not change when they repeat themselves.
+ * not change when they repeat themselves. At the importer, it replaces that cluster's earlier one.
  *
  * @param isSupported false if the cluster retracts the track
  * @param isReported whether a report has followed the drops, unlike in a track of an alert alone
@@ -42,29 +43,58 @@ record Statement(
   static final Statement RETRACTION =
       new Statement(false, false, false, Description.NONE, TrackFacts.NONE);
 
-  static Statement fromFacts(TrackFacts ownFacts, TrackView ownView) {
+  /**
+   * {@code ownFacts} have their ended alerts marked. An amendment outlives a drop and an expiry.
+   */
+  static Statement fromFacts(TrackFacts ownFacts, TrackView ownView, boolean isExpired) {
     Decisions amended = ownView.decisions();
-    List<Drop> drops =
-        ownFacts.drops().stream()
-            .filter(drop -> drop.scope().equals(Scope.OWN) && ownFacts.isInForce(drop))
-            .toList();
-    return new Statement(
-        ownView.isLive()
-            || !amended.removeOwnersClearing().withDropOrigin(Origin.NONE).equals(Decisions.NONE),
-        ownFacts.sources().stream()
-            .anyMatch(
-                source ->
-                    source.lastReportAtMillis() > ownFacts.getDroppedAtMillis(source.scope())),
-        ownView.isWithdrawn(),
-        ownView.isLive() ? ownView.values() : Description.NONE,
+    boolean isLive = ownView.isLive() && !isExpired;
+    boolean isReported =
+        isLive
+            && ownFacts.sources().stream()
+                .anyMatch(
+                    source ->
+                        source.lastReportAtMillis() > ownFacts.getDroppedAtMillis(source.scope()));
+    TrackFacts decisions =
         TrackFacts.NONE
             .withAmendments(Amendments.fromDecisions(amended))
-            .withDrops(drops)
-            .withEvents(ownFacts.events()));
+            .withDrops(
+                ownFacts.drops().stream()
+                    .filter(drop -> drop.scope().equals(Scope.OWN) && ownFacts.isInForce(drop))
+                    .map(
+                        drop ->
+                            new Drop(
+                                Scope.OWN,
+                                drop.isByOperator(),
+                                drop.droppedAtMillis(),
+                                drop.origin()))
+                    .reduce(TrackFacts.NONE, TrackFacts::joinDrop, TrackFacts::joinFacts)
+                    .drops());
+    // A gateway of release 0.4.0 ends reports only by a drop.
+    if (!isReported && ownFacts.getLastReportMillis() > decisions.getDroppedAtMillis(Scope.OWN)) {
+      decisions =
+          decisions.joinDrop(
+              new Drop(Scope.OWN, false, ownFacts.getLastReportMillis(), Origin.NONE));
+    }
+    return new Statement(
+        isLive
+            || !amended.removeOwnersClearing().withDropOrigin(Origin.NONE).equals(Decisions.NONE),
+        isReported,
+        isLive && ownView.isWithdrawn(),
+        isLive ? ownView.values() : Description.NONE,
+        decisions.withEvents(
+            ExportedEvents.flattenEvents(
+                isExpired ? ownFacts.expireAlerts(Long.MAX_VALUE) : ownFacts,
+                decisions.drops(),
+                isLive ? ownView.alerts() : List.of())));
   }
 
-  Statement toUnsupported() {
-    return new Statement(false, false, false, Description.NONE, decisions);
+  Statement toSupported() {
+    return new Statement(true, isReported, isWithdrawn, values, decisions);
+  }
+
+  Statement withValues(Description newValues) {
+    return new Statement(isSupported, isReported, isWithdrawn, newValues, decisions);
   }
 
   /**
@@ -80,79 +110,76 @@ record Statement(
                 origin -> origin.operator().isEmpty() && origin.decidedAtMillis() > timeMillis);
   }
 
+  /** Returns whether it has an alert that has not ended. */
   boolean hasAlert() {
-    return isSupported && decisions.events().stream().anyMatch(Event::isAlert);
+    return isSupported && !getLiveAlerts(decisions).isEmpty();
+  }
+
+  /** Returns whether it shows a track by itself, unlike amendments and cancellations alone. */
+  boolean isLive() {
+    return isSupported && (isReported || hasAlert());
+  }
+
+  private static List<Event> getLiveAlerts(TrackFacts facts) {
+    return facts.selectEvents(event -> event.isAlert() && !event.isExpired()).events();
   }
 
   /**
-   * Returns the facts of this statement, which {@link ImportRules} has converted for {@code
-   * source}.
+   * What the picture can hold from the earlier statements of {@code source}.
    *
-   * @param heldFieldMask the fields of its earlier claims, which it retracts unless it has a value
+   * @param fieldMask the claims that a statement retracts unless it has a value
+   * @param reportedAtMillis the last report, which counts for a statement without a position
+   */
+  record History(String source, int fieldMask, long reportedAtMillis) {}
+
+  /**
+   * Returns the facts of this statement, which {@link ImportRules} has converted.
+   *
    * @param timeMillis orders this statement after the earlier ones, in the importer's cluster time
    */
   TrackFacts createFacts(
-      String source,
-      @Nullable Position position,
-      int heldFieldMask,
-      long timeMillis,
-      Precision precision) {
-    Scope scope = Scope.ofSource(source);
-    TrackFacts facts = TrackFacts.NONE.withAmendments(decisions.amendments());
+      History earlier, @Nullable Position position, long timeMillis, Precision precision) {
+    Scope scope = Scope.ofSource(earlier.source());
     long reportMillis =
         position == null
-            ? 0
+            ? earlier.reportedAtMillis()
             : Math.max(
                 precision.toMillis(position.observation().time()), position.enteredAtMillis());
     Origin dropOrigin = Origin.NONE;
-    // The join sorts what the federate has sent.
     for (Drop drop : decisions.drops()) {
-      facts = facts.joinDrop(drop);
-      reportMillis = Math.max(reportMillis, drop.droppedAtMillis() + 1);
+      // A report has the time of its unit, which can precede a drop that the report follows.
+      reportMillis = Math.max(reportMillis, position == null ? 0 : drop.droppedAtMillis() + 1);
       dropOrigin = drop.origin().isAfter(dropOrigin) ? drop.origin() : dropOrigin;
     }
-    for (Event event : decisions.events()) {
-      facts = facts.joinEvent(event);
-      // A report has the time of its unit, which can precede a stale mark that the report follows.
-      if (!isWithdrawn
-          && !event.isAlert()
-          && precision.toTime(event.untilMillis()) == precision.toTime(reportMillis)) {
-        reportMillis = Math.max(reportMillis, event.untilMillis() + 1);
-      }
-    }
-    // A separated alias can have moved the position's time past the mark.
-    for (Event event : decisions.events()) {
-      if (isWithdrawn
-          && event.key().type() == Event.Type.STALE_MARK
-          && event.untilMillis() < reportMillis) {
-        facts = facts.joinEvent(event.withUntil(reportMillis, false));
-      }
-    }
     if (!isSupported) {
-      return facts.joinDrop(new Drop(scope, false, timeMillis, dropOrigin));
+      return decisions.joinDrop(new Drop(scope, false, timeMillis, dropOrigin));
     }
     List<Claim> claims = new ArrayList<>();
     for (Field field : Field.ALL) {
       Object value = values.getValue(field);
       // One claim is always needed, because its time ends a retraction.
-      if (value != null || field == Field.DOMAIN || (heldFieldMask & field.getBit()) != 0) {
+      if (value != null || field == Field.DOMAIN || (earlier.fieldMask() & field.getBit()) != 0) {
         claims.add(
             Claim.createClaim(field, value != null ? value : getUnknownValue(field), timeMillis));
       }
     }
-    long lastReportMillis = isReported && position != null ? reportMillis : 0;
-    SourceFacts stated = new SourceFacts(scope, source, lastReportMillis, List.copyOf(claims));
-    return facts.withPosition(position).withSources(List.of(stated));
+    SourceFacts stated =
+        new SourceFacts(
+            scope, earlier.source(), isReported ? reportMillis : 0, List.copyOf(claims));
+    TrackFacts facts = decisions.withPosition(position).withSources(List.of(stated));
+    return isWithdrawn
+        ? facts.joinEvent(
+            FederatedFacts.createPositionMark(earlier.source(), Math.max(reportMillis, timeMillis)))
+        : facts;
   }
 
-  /**
-   * Returns whether {@code held} has the values and the amendments of this statement, and an event
-   * if it has one.
-   */
+  /** Returns whether {@code held} has the values, amendments and alerts of this statement. */
   boolean isHeldIn(TrackFacts held, String source) {
     Scope scope = Scope.ofSource(source);
     SourceFacts claims = held.findSource(source);
-    if (claims == null || FederatedFacts.isRetracted(held, scope)) {
+    if (claims == null
+        || FederatedFacts.isRetracted(held, scope)
+        || (!isReported && claims.lastReportAtMillis() > held.getDroppedAtMillis(scope))) {
       return false;
     }
     for (Field field : Field.ALL) {
@@ -163,72 +190,22 @@ record Statement(
         return false;
       }
     }
-    return !needsCorrection(held, scope)
-        && (!hasAlert()
-            || held.events().stream().anyMatch(event -> event.key().scope().equals(scope)));
+    TrackFacts imported = held.selectEvents(event -> event.key().scope().equals(scope));
+    List<Event.Key> statedKeys = getLiveAlerts(decisions).stream().map(Event::key).toList();
+    // A version omits an alert that a later one of its kind has replaced.
+    return hasAmendmentsOf(held, scope)
+        && (isWithdrawn || imported.events().stream().noneMatch(FederatedFacts::isPositionMark))
+        && getLiveAlerts(imported).stream().map(Event::key).allMatch(statedKeys::contains)
+        && statedKeys.stream()
+            .allMatch(
+                key ->
+                    imported.events().stream()
+                        .filter(event -> event.isAlert() && event.key().kind() == key.kind())
+                        .anyMatch(event -> event.getStatedAtMillis() >= key.statedAtMillis()));
   }
 
-  /** Returns whether {@code held} has an amendment or an alert that this statement lacks. */
-  boolean needsCorrection(TrackFacts held, Scope scope) {
-    Decisions amended = findDecisions(held, scope);
-    Decisions expected = findDecisions(decisions, scope);
-    return amended.affiliation() != expected.affiliation()
-        || !Objects.equals(amended.label(), expected.label())
-        || !findRemovedAlerts(held, scope).isEmpty();
-  }
-
-  /**
-   * Returns the facts that undo those of {@code held} which the federate no longer states, as after
-   * it has separated an alias. A join alone would keep them.
-   */
-  TrackFacts createCorrections(TrackFacts held, Scope scope) {
-    List<Event> events = new ArrayList<>();
-    List<Event> removed = findRemovedAlerts(held, scope);
-    for (Event event : held.events()) {
-      if (removed.contains(event)) {
-        events.add(event.toExpired());
-      } else if (event.isExpired()
-          && decisions.events().stream()
-              .anyMatch(stated -> stated.key().equals(event.key()) && !stated.isExpired())) {
-        events.add(event.withUntil(event.untilMillis() + 1, false));
-      }
-    }
-    Decisions amended = findDecisions(held, scope);
-    Decisions expected = findDecisions(decisions, scope);
-    boolean hasAffiliation = expected.affiliation() == amended.affiliation();
-    boolean hasLabel = Objects.equals(expected.label(), amended.label());
-    Decisions corrected =
-        expected.withOrigins(
-            selectOrigin(expected.affiliationOrigin(), amended.affiliationOrigin(), hasAffiliation),
-            selectOrigin(expected.labelOrigin(), amended.labelOrigin(), hasLabel));
-    return TrackFacts.NONE
-        .withEvents(List.copyOf(events))
-        .withAmendments(
-            corrected.equals(expected) ? List.of() : List.of(new Amendments(scope, corrected)));
-  }
-
-  private static Origin selectOrigin(Origin stated, Origin held, boolean haveEqualValues) {
-    return haveEqualValues || stated.isAfter(held)
-        ? stated
-        : new Origin(stated.operator(), held.decidedAtMillis() + 1);
-  }
-
-  /** A statement can omit an alert that a later, lasting one of its kind has replaced. */
-  private List<Event> findRemovedAlerts(TrackFacts held, Scope scope) {
-    return held.events().stream()
-        .filter(event -> event.isAlert() && !event.isExpired() && event.key().scope().equals(scope))
-        .filter(event -> !hasAlertSince(event))
-        .toList();
-  }
-
-  private boolean hasAlertSince(Event alert) {
-    return decisions.events().stream()
-        .filter(stated -> stated.isAlert() && stated.key().kind() == alert.key().kind())
-        .anyMatch(
-            stated ->
-                stated.getStatedAtMillis() == alert.getStatedAtMillis()
-                    || (stated.getStatedAtMillis() > alert.getStatedAtMillis()
-                        && !stated.isExpired()));
+  boolean hasAmendmentsOf(TrackFacts held, Scope scope) {
+    return findDecisions(held, scope).equals(findDecisions(decisions, scope));
   }
 
   private static Decisions findDecisions(TrackFacts facts, Scope scope) {

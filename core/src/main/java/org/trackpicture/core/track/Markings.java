@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.Claim;
 import org.trackpicture.core.facts.SourceFacts;
@@ -51,6 +52,16 @@ public record Markings(List<String> markings, boolean isExercise) {
   /** Returns all markings as one text, or an empty one. */
   public String formatMarkings() {
     return markings.isEmpty() ? "" : String.join(SEPARATOR, markings);
+  }
+
+  /**
+   * Returns the markings of {@code texts}, each of which {@link #formatMarkings} can have joined.
+   */
+  public static Markings parseMarkings(Set<String> texts) {
+    return new Markings(
+        sortMarkings(
+            texts.stream().flatMap(SEPARATOR_PATTERN::splitAsStream).collect(Collectors.toSet())),
+        false);
   }
 
   private static Set<String> addMarking(Set<String> stated, @Nullable String marking) {

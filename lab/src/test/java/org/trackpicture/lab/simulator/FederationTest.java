@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -17,7 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
-import org.trackpicture.core.federation.FederateStatus;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Channel;
@@ -28,31 +24,17 @@ import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Affiliation;
-import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
-import org.trackpicture.core.track.Observation;
-import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
-import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Two federated clusters on satellite links. */
 @Execution(ExecutionMode.CONCURRENT)
-class FederationTest {
-  private static final Description FRIEND = FederatedWorkload.createFriend();
-
-  private final SimulatedFederation federation = new SimulatedFederation();
-  private final Scheduler scheduler = federation.scheduler;
-  private final FederatedWorkload workload =
-      new FederatedWorkload(federation, new SplittableRandom(1));
-  private final SimulatedCluster alpha = addCluster("alpha");
-  private final SimulatedCluster bravo = addCluster("bravo");
-
+class FederationTest extends FederatedClusters {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void randomFaultsBreakNoInvariant(long seed) {
@@ -177,7 +159,6 @@ class FederationTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "federate-shows-cancelled-alert", message = "the federate's alert")
   void aliasesAlertsThatAreCancelledOutsideTheFilterNeverShow() {
     cancelAlertsOfAnAliasOutsideTheFilter();
 
@@ -399,36 +380,6 @@ class FederationTest {
     assertThat(getAttributes(bravo, "alpha:p").isWithdrawn()).isEqualTo(isWithdrawn);
   }
 
-  private void assertAffiliationInBothClusters(String trackId, Affiliation expected) {
-    assertThat(getAttributes(alpha, trackId).getShownAffiliation()).isEqualTo(expected);
-    assertThat(getAttributes(bravo, "alpha:" + trackId).getShownAffiliation()).isEqualTo(expected);
-  }
-
-  /** The other invariants expect that each id has only the effects of its own requests. */
-  private void keepOnlyOrderInvariant() {
-    federation.clusters.forEach(
-        cluster ->
-            cluster.invariants.removeIf(invariant -> !(invariant instanceof MonotonicPicture)));
-  }
-
-  private void submitPosition(String trackId, double latitude, Quality quality) {
-    Observation observation =
-        alpha
-            .settings
-            .precision()
-            .roundObservation(
-                scheduler.getTrueWallMillis(), latitude, 1, Double.NaN, Double.NaN, Double.NaN);
-    submitRequest(alpha, new Request.Report(trackId, observation, "sensor", FRIEND, quality));
-    scheduler.runForMillis(1_500);
-  }
-
-  private static double getLatitude(SimulatedCluster cluster, String trackId) {
-    return cluster
-        .settings
-        .precision()
-        .toDegrees(getPicture(cluster).get(trackId).observation().latitude());
-  }
-
   @Test
   void handedOverTrackStaysOneSymbolAndSurvivesTheFirstClustersDrop() {
     connectClusters(TrackFilter.ALL, Federate.Quota.DEFAULT);
@@ -592,81 +543,5 @@ class FederationTest {
             scheduler.getTrueWallMillis(),
             false));
     scheduler.runForMillis(5_000);
-  }
-
-  private SimulatedCluster addCluster(String name) {
-    ClusterLayout layout =
-        ClusterLayout.of(
-            Collections.nCopies(4, LinkClass.SATELLITE), ClusterLayout.DEFAULT_EXPIRY_MILLIS);
-    return federation.addCluster(
-        name, layout, layout.createSettings(), layout.createRoster(), name.hashCode(), null);
-  }
-
-  private void connectClusters(TrackFilter filter, Federate.Quota quota) {
-    federation.clusters.forEach(cluster -> cluster.getMachines().forEach(Machine::startProcess));
-    scheduler.runForMillis(10_000);
-    federateClusters(alpha, bravo, filter, quota);
-    assertThat(getStatus(alpha).isConnected() && getStatus(bravo).isConnected()).isTrue();
-  }
-
-  private void federateClusters(
-      SimulatedCluster first, SimulatedCluster second, TrackFilter filter, Federate.Quota quota) {
-    federation.setFederate(
-        first, federation.createFederate(first, second, filter, List.of(), quota));
-    federation.setFederate(
-        second, federation.createFederate(second, first, filter, List.of(), quota));
-    scheduler.runForMillis(10_000);
-  }
-
-  private void setFilter(TrackFilter filter, List<String> markings) {
-    alpha.executeAdminCommand(
-        alpha.getMachine(2),
-        new AdminCommand.SetFederate(
-            federation.createFederate(alpha, bravo, filter, markings, Federate.Quota.DEFAULT)));
-  }
-
-  private Submission submitReport(SimulatedCluster cluster, String trackId, Description values) {
-    return submitRequest(cluster, workload.createReport(cluster, trackId, true, values));
-  }
-
-  private void amendAffiliation(SimulatedCluster cluster, String trackId, Affiliation affiliation) {
-    submitRequest(
-        cluster, new Request.Amendment(trackId, 0, createOrigin(), true, affiliation, false, null));
-  }
-
-  private Origin createOrigin() {
-    return new Origin("watch", scheduler.getTrueWallMillis());
-  }
-
-  private static Submission submitRequest(SimulatedCluster cluster, Request request) {
-    return cluster.submitRequests(cluster.getMachine(3), List.of(request)).get(0);
-  }
-
-  /** Post 3 is no gateway. */
-  private static FederateStatus getStatus(SimulatedCluster cluster) {
-    return cluster.getMachine(3).getProcess().getPost().getStatus().federates().get(0);
-  }
-
-  private static Map<String, TrackState> getPicture(SimulatedCluster cluster) {
-    return cluster.getMachine(3).getProcess().getPicture();
-  }
-
-  private static List<String> getShownIds(SimulatedCluster cluster) {
-    return getPicture(cluster).values().stream()
-        .filter(track -> !track.dropped())
-        .map(TrackState::id)
-        .toList();
-  }
-
-  private static boolean isShown(SimulatedCluster cluster, String trackId) {
-    return getShownIds(cluster).contains(trackId);
-  }
-
-  private static Attributes getAttributes(SimulatedCluster cluster, String trackId) {
-    return getPicture(cluster).get(trackId).attributes();
-  }
-
-  private void waitUntil(BooleanSupplier condition) {
-    assertThat(scheduler.runUntil(condition, 100, Convergence.TIMEOUT_MILLIS)).isTrue();
   }
 }

@@ -1,0 +1,74 @@
+package org.trackpicture.core.facts;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.trackpicture.core.track.Alert;
+
+/** Selects the events that give a track's own alerts in a cluster without its other facts. */
+public final class ExportedEvents {
+  private ExportedEvents() {}
+
+  /** Returns {@code facts} with each alert that has ended marked as expired. */
+  public static TrackFacts markEndedAlerts(TrackFacts facts) {
+    return facts.events().isEmpty() ? facts : new AlertOrder(facts).expireEndedAlerts();
+  }
+
+  /**
+   * Returns the events of {@code ownFacts} as those of one id, without a removal that would then
+   * end or question one of the {@code shown} alerts.
+   *
+   * @param ownFacts with the marks of {@link #markEndedAlerts}
+   * @param drops those that accompany the events
+   */
+  public static List<Event> flattenEvents(
+      TrackFacts ownFacts, List<Drop> drops, List<Alert> shown) {
+    TrackFacts all = TrackFacts.NONE.withDrops(drops);
+    for (Event event : ownFacts.events()) {
+      all = all.joinEvent(flattenEvent(event, ownFacts));
+    }
+    Predicate<TrackFacts> keepsAlerts =
+        facts -> {
+          List<Alert> alerts = new AlertOrder(facts).computeAlerts();
+          return shown.stream()
+              .allMatch(
+                  expected ->
+                      alerts.stream()
+                          .filter(alert -> alert.kind() == expected.kind())
+                          .filter(alert -> alert.statedAtMillis() == expected.statedAtMillis())
+                          .anyMatch(
+                              alert -> expected.isOrderUncertain() || !alert.isOrderUncertain()));
+        };
+    if (keepsAlerts.test(all)) {
+      return all.events();
+    }
+    TrackFacts kept = all.selectEvents(Event::isAlert);
+    for (Event event : all.events()) {
+      kept = keepsAlerts.test(kept.joinEvent(event)) ? kept.joinEvent(event) : kept;
+    }
+    return kept.events();
+  }
+
+  /**
+   * An alias's alert counts as received at the merge, because a gateway of release 0.4.0 keeps the
+   * primary's earlier removals.
+   */
+  private static Event flattenEvent(Event event, TrackFacts facts) {
+    String aliasId = event.key().scope().trackId();
+    if (aliasId.isEmpty()) {
+      return event;
+    }
+    Event moved =
+        event.moveEvent(unused -> Scope.OWN, name -> Scope.getSourceName(name) + " (merged)");
+    long firstMillis =
+        Math.max(
+            event.receipts().firstMillis(),
+            event.isAlert() ? MergedFacts.getMergedAtMillis(facts, aliasId) : 0);
+    return new Event(
+        moved.key(),
+        moved.sources(),
+        new Event.Receipts(firstMillis, event.receipts().lastFeedMillis()),
+        event.untilMillis(),
+        event.isExpired(),
+        event.content());
+  }
+}

@@ -1,0 +1,158 @@
+package org.trackpicture.core.federation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.trackpicture.core.cluster.Federate;
+import org.trackpicture.core.facts.FederatedFacts;
+import org.trackpicture.core.facts.MergedFacts;
+import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.facts.SourceFacts;
+import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * Reads the picture for an {@link Importer}, one shard at a time. A difference from the stream
+ * counts only once the stream is as recent as the picture that showed it.
+ */
+final class ImportAudit {
+  /** Compares the stream with the facts that {@code holder} has for its own id or an alias. */
+  interface Comparison {
+    boolean isInconsistent(String id, TrackState holder, long nowMillis);
+  }
+
+  private record Suspicion(String holderId, long seenAtMillis) {}
+
+  private final LocalCluster cluster;
+  private final Federate federate;
+  private final Comparison comparison;
+  private final String source;
+
+  /** Oldest first. */
+  private final Map<String, Suspicion> suspicionsById = new LinkedHashMap<>();
+
+  private final Map<String, String> localIdsByHash = new HashMap<>();
+
+  /** The tracks and tombstones that this federate has moved last. */
+  private final int[] heldCountsByShard;
+
+  private int heldCount;
+  private int auditedShard;
+
+  ImportAudit(LocalCluster cluster, Federate federate, Comparison comparison) {
+    this.cluster = cluster;
+    this.federate = federate;
+    this.comparison = comparison;
+    source = Scope.FEDERATE_PREFIX + federate.name();
+    heldCountsByShard = new int[cluster.settings().getShardCount()];
+    for (int shard = 0; shard < heldCountsByShard.length; shard++) {
+      cluster.picture().getTracks(shard).forEach(state -> indexId(state.id()));
+      auditShard(shard, false, 0);
+    }
+  }
+
+  void auditNextShard(boolean isStreamComplete, long nowMillis) {
+    auditedShard = (auditedShard + 1) % heldCountsByShard.length;
+    auditShard(auditedShard, isStreamComplete, nowMillis);
+    if (isAtFirstShard()) {
+      localIdsByHash.values().removeIf(id -> cluster.picture().findTrack(id) == null);
+    }
+  }
+
+  boolean isAtFirstShard() {
+    return auditedShard == 0;
+  }
+
+  private void auditShard(int shard, boolean isStreamComplete, long nowMillis) {
+    int count = 0;
+    for (TrackState state : cluster.picture().getTracks(shard)) {
+      count += state.attributes().source().equals(source) ? 1 : 0;
+      if (isStreamComplete) {
+        auditId(state.id(), state, nowMillis);
+        for (SourceFacts claims : state.attributes().facts().explicitFacts().sources()) {
+          if (claims.scope().cluster().equals(federate.name())
+              && !claims.scope().trackId().isEmpty()) {
+            auditId(claims.scope().trackId(), state, nowMillis);
+          }
+        }
+      }
+    }
+    heldCount += count - heldCountsByShard[shard];
+    heldCountsByShard[shard] = count;
+  }
+
+  private void auditId(String id, TrackState holder, long nowMillis) {
+    if (comparison.isInconsistent(id, holder, nowMillis)) {
+      suspicionsById.putIfAbsent(id, new Suspicion(holder.id(), nowMillis));
+    }
+  }
+
+  /** Returns the ids that still differ from a stream that is current as of {@code asOfMillis}. */
+  List<String> takeConfirmedIds(long asOfMillis, long nowMillis) {
+    List<String> ids = new ArrayList<>();
+    Iterator<Map.Entry<String, Suspicion>> oldest = suspicionsById.entrySet().iterator();
+    while (oldest.hasNext()) {
+      Map.Entry<String, Suspicion> next = oldest.next();
+      if (next.getValue().seenAtMillis() > asOfMillis) {
+        break;
+      }
+      TrackState holder = cluster.picture().findTrack(next.getValue().holderId());
+      if (holder != null && comparison.isInconsistent(next.getKey(), holder, nowMillis)) {
+        ids.add(next.getKey());
+      }
+      oldest.remove();
+    }
+    return ids;
+  }
+
+  /** Returns whether {@code holder} shows anything that the federate has stated for {@code id}. */
+  boolean showsImport(String id, TrackState holder) {
+    TrackFacts held = holder.attributes().facts().explicitFacts();
+    if (holder.dropped() || !FederatedFacts.hasFederate(held)) {
+      return false;
+    }
+    Scope scope = new Scope(federate.name(), id.equals(holder.id()) ? "" : id);
+    return held.sources().stream().anyMatch(claims -> claims.scope().equals(scope))
+        && (!FederatedFacts.isRetracted(held, scope)
+            || (federate.isRevoked() && !Statement.RETRACTION.hasAmendmentsOf(held, scope)));
+  }
+
+  /** Returns the track that takes the requests for {@code state}. */
+  TrackState findPrimary(TrackState state) {
+    String primaryId = state.attributes().findPrimaryId();
+    TrackState primary = primaryId == null ? null : cluster.picture().findTrack(primaryId);
+    return primary == null ? state : findPrimary(primary);
+  }
+
+  /** The facts of an alias are at its primary. */
+  TrackFacts findFacts(TrackState state) {
+    TrackState primary = findPrimary(state);
+    return primary.id().equals(state.id())
+        ? TrackFacts.deriveFacts(state, cluster.settings())
+        : MergedFacts.extractAliasFacts(primary, state.id(), cluster.settings());
+  }
+
+  int getHeldCount() {
+    return heldCount;
+  }
+
+  /** Counts a new import until the audit of its shard does. */
+  void countTrack(String id) {
+    heldCount++;
+    heldCountsByShard[cluster.settings().shardMap().getShard(id)]++;
+  }
+
+  void indexId(String id) {
+    String hash = ImportRules.findExportedHash(id, federate);
+    if (hash != null) {
+      localIdsByHash.put(hash, id);
+    }
+  }
+
+  Map<String, String> getLocalIdsByHash() {
+    return localIdsByHash;
+  }
+}

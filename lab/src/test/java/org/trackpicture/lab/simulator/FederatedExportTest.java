@@ -1,0 +1,154 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.trackpicture.core.cluster.Federate;
+import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackFilter;
+
+/** No value leaves without its markings, and none of a third cluster. */
+@Execution(ExecutionMode.CONCURRENT)
+class FederatedExportTest extends FederatedClusters {
+  @Override
+  ClusterLayout createLayout() {
+    return new ClusterLayout(
+        Collections.nCopies(4, LinkClass.LAN),
+        4,
+        1,
+        1,
+        ClusterLayout.DEFAULT_EXPIRY_MILLIS,
+        25,
+        200);
+  }
+
+  @Test
+  void positionOfAMarkedAliasStaysAfterTheSeparation() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "p", "sensor", 0, FRIEND, createQuality(500));
+    saveSecretReport();
+    mergeTracks(alpha, "q", "p");
+    for (int count = 0; count < 3; count++) {
+      saveReport(alpha, "p", "sensor", 0, FRIEND, createQuality(500));
+      scheduler.runForMillis(1_000);
+      saveSecretReport();
+      scheduler.runForMillis(1_000);
+    }
+    assertThat(getLatitude(alpha, "p")).isEqualTo(0.05);
+
+    mergeTracks(alpha, "q", "");
+
+    waitUntil(() -> isShown(bravo, "alpha:p"));
+    assertThat(getLatitude(bravo, "alpha:p")).isZero();
+  }
+
+  private void saveSecretReport() {
+    saveReport(
+        alpha,
+        "q",
+        "secret radar",
+        0.05,
+        FRIEND.withValue(Field.MARKING, "SECRET"),
+        createQuality(5));
+  }
+
+  private static Quality createQuality(double accuracyMetres) {
+    return Quality.NONE.withAccuracy(
+        new Accuracy(accuracyMetres, Double.NaN, Double.NaN, Double.NaN));
+  }
+
+  @Test
+  void cancelledAlertPassesNoImportedPositionOn() {
+    SimulatedCluster charlie = addCluster("charlie");
+    connectClusters(TrackFilter.ALL);
+    saveReport(bravo, "icao:1", 0, FRIEND);
+    saveReport(bravo, "icao:1", 0, EMERGENCY);
+    cancelAlert(bravo, "icao:1", AlertKind.EMERGENCY);
+    scheduler.runForMillis(16_000);
+    saveReport(alpha, "icao:1", 0.05, FRIEND);
+    waitUntil(() -> getLatitude(bravo, "icao:1") == 0.05);
+
+    federateClusters(bravo, charlie, TrackFilter.ALL, Federate.Quota.DEFAULT);
+
+    assertThat(getStatus(charlie).isConnected()).isTrue();
+    assertThat(getShownIds(charlie)).isEmpty();
+  }
+
+  @Test
+  void trackWithTwoListedMarkingsCarriesBothAndCanBeAmended() {
+    connectClusters(TrackFilter.ALL);
+    List<String> markings = List.of("releasable", "SECRET");
+    setFilter(TrackFilter.ALL, markings);
+    federation.setFederate(
+        bravo,
+        federation.createFederate(bravo, alpha, TrackFilter.ALL, markings, Federate.Quota.DEFAULT));
+    for (String marking : markings)
+      saveReport(alpha, "unit", marking, 0, FRIEND.withValue(Field.MARKING, marking), Quality.NONE);
+    scheduler.runForMillis(6_000);
+
+    assertThat(getAttributes(bravo, "alpha:unit").values().getValue(Field.MARKING))
+        .isEqualTo("SECRET + releasable");
+    amendAffiliation(bravo, "alpha:unit", Affiliation.HOSTILE);
+    waitUntil(() -> showsAffiliation(alpha, "unit", Affiliation.HOSTILE));
+  }
+
+  @Test
+  void manualEntryForAnImportKeepsItsExerciseAndMarkingInAThirdCluster() {
+    SimulatedCluster charlie = addCluster("charlie");
+    connectClusters(TrackFilter.ALL);
+    List<String> markings = List.of("releasable");
+    setFilter(TrackFilter.ALL, markings);
+    federateClusters(bravo, charlie, TrackFilter.ALL, Federate.Quota.DEFAULT);
+    federation.setFederate(
+        bravo,
+        federation.createFederate(
+            bravo, charlie, TrackFilter.ALL, markings, Federate.Quota.DEFAULT));
+    saveReport(
+        alpha,
+        "icao:1",
+        0,
+        FRIEND.withValue(Field.EXERCISE, true).withValue(Field.MARKING, "releasable"));
+    waitUntil(() -> isShown(bravo, "icao:1"));
+
+    Request.Report report = workload.createReport(bravo, "icao:1", true, EMERGENCY);
+    saveRequest(
+        bravo,
+        new Request.ManualEntry(
+            0,
+            createOrigin(),
+            0,
+            new Request.Report(
+                "icao:1",
+                report.observation(),
+                TrackFacts.MANUAL_ENTRY,
+                EMERGENCY,
+                Quality.NONE.withUnlimitedReach())));
+
+    waitUntil(() -> showsAlert(charlie, "icao:1"));
+    assertThat(getAttributes(charlie, "icao:1").isExercise()).isTrue();
+    assertThat(getAttributes(charlie, "icao:1").values().getValue(Field.MARKING))
+        .isEqualTo("releasable");
+  }
+
+  @Test
+  void reusedIdCrossesAlthoughItsEarlierObjectWasMarked() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "unit", 0, FRIEND.withValue(Field.MARKING, "SECRET"));
+    scheduler.runForMillis(2_000);
+
+    submitPosition("unit", 2, Quality.NONE.withNewTrack());
+
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    assertThat(getLatitude(bravo, "alpha:unit")).isEqualTo(2);
+  }
+}

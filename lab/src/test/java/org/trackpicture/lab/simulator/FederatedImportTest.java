@@ -1,0 +1,276 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackFilter;
+
+/** A federate changes only its own contribution, and that equals its statement. */
+@Execution(ExecutionMode.CONCURRENT)
+class FederatedImportTest extends FederatedClusters {
+  @Override
+  ClusterLayout createLayout() {
+    return new ClusterLayout(
+        Collections.nCopies(4, LinkClass.LAN),
+        4,
+        1,
+        1,
+        ClusterLayout.DEFAULT_EXPIRY_MILLIS,
+        25,
+        200);
+  }
+
+  @Test
+  void federatesDropAndDistantReturnKeepALocalEmergencyAndAmendment() {
+    connectClusters(FederatedWorkload.FILTER);
+    Description vessel = FRIEND.withValue(Field.DOMAIN, Domain.SEA);
+    saveReport(alpha, "mmsi:1", -40, vessel);
+    saveReport(bravo, "mmsi:1", 0.01, vessel);
+    saveReport(bravo, "mmsi:1", 0.01, EMERGENCY);
+    amendAffiliation(bravo, "mmsi:1", Affiliation.NEUTRAL);
+    scheduler.runForMillis(11_000);
+
+    dropTrack(alpha, "mmsi:1");
+    saveReport(alpha, "mmsi:1", 0.01, vessel.withValue(Field.SQUAWK, "1234"));
+    waitUntil(() -> getAttributes(bravo, "mmsi:1").values().getValue(Field.SQUAWK) != null);
+
+    assertThat(showsAlert(bravo, "mmsi:1")).isTrue();
+    assertThat(showsAffiliation(bravo, "mmsi:1", Affiliation.NEUTRAL)).isTrue();
+  }
+
+  @Test
+  void dropDuringAnOutageEndsNoEmergencyThatHadNotArrived() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "unit", 0, EMERGENCY);
+    waitUntil(() -> showsAlert(bravo, "alpha:unit"));
+    federation.separatedClusters.add(alpha);
+    cancelAlert(alpha, "unit", AlertKind.EMERGENCY);
+    scheduler.runForMillis(1_000);
+    saveReport(alpha, "unit", 0, EMERGENCY);
+    scheduler.runForMillis(6_000);
+    dropTrack(bravo, "alpha:unit");
+    waitUntil(() -> !isShown(bravo, "alpha:unit"));
+
+    federation.separatedClusters.clear();
+
+    waitUntil(() -> showsAlert(bravo, "alpha:unit"));
+  }
+
+  @Test
+  void droppedEmergencyStaysEndedWhenANewStreamRestatesIt() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "unit", 0, EMERGENCY);
+    waitUntil(() -> showsAlert(bravo, "alpha:unit"));
+    scheduler.runForMillis(1_000);
+    dropTrack(bravo, "alpha:unit");
+
+    bravo.getMachine(getStatus(bravo).gatewayId()).crashProcess();
+    scheduler.runForMillis(6_000);
+    saveReport(alpha, "unit", 0, FRIEND);
+
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    assertThat(showsAlert(bravo, "alpha:unit")).isFalse();
+  }
+
+  @Test
+  void cancellationInTheImportingClusterEndsTheAlertInBothForGood() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "unit", 0, FRIEND);
+    saveReport(alpha, "unit", 0, EMERGENCY);
+    waitUntil(() -> showsAlert(bravo, "alpha:unit"));
+
+    cancelAlert(bravo, "alpha:unit", AlertKind.EMERGENCY);
+
+    waitUntil(() -> !showsAlert(bravo, "alpha:unit") && !showsAlert(alpha, "unit"));
+    alpha.executeAdminCommand(alpha.getMachine(2), new AdminCommand.RevokeFederate("bravo"));
+    scheduler.runForMillis(5_000);
+    assertThat(showsAlert(alpha, "unit")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void distantImportNeitherReplacesNorRefutesALocalRadar(boolean isExercise) {
+    connectClusters(TrackFilter.ALL);
+    for (int second = 0; second < 40; second++) {
+      if (second % 5 == 0 && second != 15)
+        assertThat(saveReport(bravo, "icao:1", 0, FRIEND)).isInstanceOf(Result.Saved.class);
+      if (second > 5) saveReport(alpha, "icao:1", 3, FRIEND.withValue(Field.EXERCISE, isExercise));
+      scheduler.runForMillis(900);
+      assertThat(getLatitude(bravo, "icao:1")).isZero();
+    }
+  }
+
+  @Test
+  void localRadarTakesOverFromADistantImport() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "icao:1", 3, FRIEND);
+    waitUntil(() -> isShown(bravo, "icao:1"));
+
+    assertThat(saveReport(bravo, "icao:1", 0, FRIEND)).isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void localSensorWithLatencyMovesItsTrack() {
+    connectClusters(TrackFilter.ALL);
+    for (int second = 0; second < 20; second++) {
+      submitReport(alpha, "icao:1", FRIEND);
+      Request.Report report = workload.createReport(bravo, "icao:1", true, FRIEND);
+      submitRequest(
+          bravo,
+          report.withTime(scheduler.getTrueWallMillis() - 3_000, bravo.settings.precision()));
+      scheduler.runForMillis(1_000);
+      if (second >= 8) assertThat(getAttributes(bravo, "icao:1").source()).isEqualTo("sensor");
+    }
+  }
+
+  @Test
+  void importThatReturnsToTheFilterElsewhereKeepsItsAmendment() {
+    connectClusters(FederatedWorkload.FILTER);
+    saveReport(alpha, "unit", 0.01, FRIEND);
+    amendAffiliation(alpha, "unit", Affiliation.HOSTILE);
+    waitUntil(() -> showsAffiliation(bravo, "alpha:unit", Affiliation.HOSTILE));
+    saveReport(alpha, "unit", -0.01, FRIEND);
+    waitUntil(() -> !isShown(bravo, "alpha:unit"));
+
+    for (int count = 0; count < 3; count++) submitPosition("unit", 5, Quality.NONE);
+
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    assertThat(showsAffiliation(bravo, "alpha:unit", Affiliation.HOSTILE)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void federatesAmendmentOutlivesADropInEitherCluster(boolean isDroppedAtOrigin) {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "unit", 0, FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    amendAffiliation(bravo, "alpha:unit", Affiliation.HOSTILE);
+    waitUntil(() -> showsAffiliation(alpha, "unit", Affiliation.HOSTILE));
+    if (isDroppedAtOrigin) dropTrack(alpha, "unit");
+    else dropTrack(bravo, "alpha:unit");
+    scheduler.runForMillis(6_000);
+    federation.separatedClusters.add(alpha);
+
+    saveReport(alpha, "unit", 0, FRIEND);
+    scheduler.runForMillis(1_000);
+
+    assertThat(showsAffiliation(alpha, "unit", Affiliation.HOSTILE)).isTrue();
+  }
+
+  @Test
+  void federatesAmendmentReplacesAnEarlierLocalClearing() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "unit", 0, FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    amendAffiliation(alpha, "unit", null);
+    scheduler.runForMillis(1_000);
+
+    amendAffiliation(bravo, "alpha:unit", Affiliation.HOSTILE);
+
+    waitUntil(() -> showsAffiliation(alpha, "unit", Affiliation.HOSTILE));
+    amendAffiliation(alpha, "unit", null);
+    waitUntil(() -> showsAffiliation(alpha, "unit", Affiliation.FRIEND));
+  }
+
+  @Test
+  void amendmentOfAHashedIdReturnsToItsOrigin() {
+    connectClusters(TrackFilter.ALL);
+    String longId = "x".repeat(124);
+    saveReport(alpha, longId, 0, FRIEND);
+    waitUntil(() -> !getShownIds(bravo).isEmpty());
+
+    amendAffiliation(bravo, getShownIds(bravo).get(0), Affiliation.HOSTILE);
+
+    waitUntil(() -> showsAffiliation(alpha, longId, Affiliation.HOSTILE));
+  }
+
+  @Test
+  void staleMarkOfAnAliasCrosses() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "p", 0, FRIEND);
+    saveReport(alpha, "q", 0, FRIEND);
+    mergeTracks(alpha, "q", "p");
+
+    saveRequest(alpha, workload.createWithdrawal("q", false));
+
+    waitUntil(() -> getAttributes(bravo, "alpha:p").isWithdrawn());
+  }
+
+  @Test
+  void importersStaleMarkLeavesTheOriginsPositionCurrent() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "unit", 0, FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    saveRequest(bravo, workload.createWithdrawal("alpha:unit", false));
+
+    amendAffiliation(bravo, "alpha:unit", Affiliation.HOSTILE);
+
+    waitUntil(() -> showsAffiliation(alpha, "unit", Affiliation.HOSTILE));
+    assertThat(getAttributes(alpha, "unit").isWithdrawn()).isFalse();
+  }
+
+  @Test
+  void separatedAliasTakesItsEmergencyFromAPrimaryWithALaterCancelledOne() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "p", 0, FRIEND);
+    saveReport(alpha, "q", 0, EMERGENCY);
+    saveReport(alpha, "p", 0, EMERGENCY);
+    cancelAlert(alpha, "p", AlertKind.EMERGENCY);
+    mergeTracks(alpha, "q", "p");
+    waitUntil(() -> showsAlert(bravo, "alpha:p"));
+
+    mergeTracks(alpha, "q", "");
+
+    waitUntil(() -> showsAlert(bravo, "alpha:q") && !showsAlert(bravo, "alpha:p"));
+  }
+
+  @Test
+  void clearingOfADroppedImportCrossesInANewStream() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "p", 0, FRIEND);
+    saveReport(alpha, "q", 0, FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:q"));
+    amendAffiliation(bravo, "alpha:q", Affiliation.HOSTILE);
+    waitUntil(() -> showsAffiliation(alpha, "q", Affiliation.HOSTILE));
+    federation.separatedClusters.add(alpha);
+    alpha.getMachine(getStatus(alpha).gatewayId()).crashProcess();
+    amendAffiliation(bravo, "alpha:q", null);
+    scheduler.runForMillis(6_000);
+    dropTrack(bravo, "alpha:q");
+    mergeTracks(alpha, "q", "p");
+
+    federation.separatedClusters.clear();
+
+    waitUntil(() -> showsAffiliation(alpha, "p", Affiliation.FRIEND));
+  }
+
+  @Test
+  void trackCrossesWhileItsSensorsAndItsClustersLeadsExceedTheLimit() {
+    alpha.getMachines().forEach(machine -> machine.wallOffsetMillis = 4_000);
+    connectClusters(TrackFilter.ALL);
+
+    for (int step = 0; step < 20; step++) {
+      Request.Report report = workload.createReport(alpha, "unit", true, FRIEND);
+      submitRequest(
+          alpha,
+          report.withTime(scheduler.getTrueWallMillis() + 8_000, alpha.settings.precision()));
+      scheduler.runForMillis(500);
+    }
+
+    assertThat(isShown(bravo, "alpha:unit")).isTrue();
+  }
+}
