@@ -50,13 +50,10 @@ public enum FeedFormat {
   /** Recognizes the format from the first bytes, since sensor logs have arbitrary file names. */
   static FeedFormat detectFormat(BufferedInputStream input, ColumnMapping mapping)
       throws IOException {
-    input.mark(SAMPLE_BYTES);
-    boolean isAsterix =
-        AsterixFileReader.hasSignature(input.readNBytes(AsterixFileReader.SIGNATURE_BYTES));
-    input.reset();
-    if (isAsterix) {
+    if (AsterixFileReader.hasSignature(input)) {
       return ASTERIX;
     }
+    input.mark(SAMPLE_BYTES);
     String sample = readSample(input, mapping);
     input.reset();
     if (sample.isEmpty()) {

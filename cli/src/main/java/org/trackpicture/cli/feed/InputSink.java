@@ -292,7 +292,7 @@ final class InputSink implements FileSink {
     if (position != null) {
       enqueueReport(position, observedAtMillis, replaySpeed);
     }
-    if (hasRecord) {
+    if (hasRecord && (distress != null || !omitsSquawk(report))) {
       tableSignals.reportSignal(
           report.trackId(),
           distress,
@@ -301,6 +301,14 @@ final class InputSink implements FileSink {
           true,
           new SignalOutput());
     }
+  }
+
+  /** A record without a squawk does not end an emergency squawk. */
+  private boolean omitsSquawk(SensorReport report) {
+    Distress active = tableSignals.getSignal(report.trackId(), new SignalOutput());
+    return active != null
+        && active.isSquawk()
+        && !Distress.isStatedBySquawk(report.description().squawk());
   }
 
   private final class SignalOutput implements DistressSignals.Output {

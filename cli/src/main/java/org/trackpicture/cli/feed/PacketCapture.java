@@ -18,6 +18,7 @@ final class PacketCapture {
   private static final int SECTION_BLOCK = 0x0A0D0D0A;
   private static final int BYTE_ORDER_MAGIC = 0x1A2B3C4D;
   private static final int INTERFACE_BLOCK = 1;
+  private static final int SIMPLE_PACKET_BLOCK = 3;
   private static final int PACKET_BLOCK = 6;
   private static final int TIME_RESOLUTION_OPTION = 9;
   private static final int MAX_RECORD_BYTES = 16 << 20;
@@ -94,6 +95,9 @@ final class PacketCapture {
       ByteBuffer body = readBytes(readBytes(4).getInt() - 8);
       if (type == INTERFACE_BLOCK && interfaces.size() < MAX_INTERFACE_COUNT) {
         interfaces.add(new Interface(body.getChar(0), readMillisPerTick(body)));
+      } else if (type == SIMPLE_PACKET_BLOCK) {
+        throw new MalformedInputException(
+            "the capture has simple packet blocks, which state no time; convert it to pcap");
       } else if (type == PACKET_BLOCK) {
         Interface source = interfaces.get(body.getInt(0));
         long tickCount =

@@ -12,6 +12,7 @@ import org.trackpicture.server.report.MalformedInputException;
 /** Extracts the payloads of UDP datagrams from captured packets, and joins IPv4 fragments. */
 final class UdpDatagrams {
   private static final int UDP_PROTOCOL = 17;
+  private static final int IPV6_FRAGMENT_HEADER = 44;
   private static final int UDP_HEADER_BYTES = 8;
   private static final int IPV6_HEADER_BYTES = 40;
   private static final int MORE_FRAGMENTS = 0x2000;
@@ -68,6 +69,9 @@ final class UdpDatagrams {
 
   private @Nullable ByteBuf findDatagram(ByteBuf packet, FeedSink sink) {
     boolean isVersion6 = packet.getUnsignedByte(0) >> 4 == 6;
+    if (isVersion6 && packet.getUnsignedByte(6) == IPV6_FRAGMENT_HEADER) {
+      sink.onEvent("incomplete");
+    }
     if (packet.getUnsignedByte(isVersion6 ? 6 : 9) != UDP_PROTOCOL) {
       return null;
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.server.report.ColumnMapping;
 import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.report.TimeParser;
@@ -77,6 +78,55 @@ class AsterixFileReaderTest {
     assertThat(errors).isEmpty();
     assertThatThrownBy(() -> readFile(Arrays.copyOf(file.array(), file.position() - 1)))
         .hasMessageContaining("cut short");
+  }
+
+  @Test
+  void firstBlockCanBeUnreadOrLong() throws IOException {
+    byte[] unread = HexFormat.of().parseHex("020006800102");
+    byte[] longBlock =
+        HexFormat.of()
+            .parseHex(
+                "3e%04x".formatted(3 + 17 * 200)
+                    + HexFormat.of().formatHex(BEFORE_MIDNIGHT).substring(6).repeat(200));
+    for (byte[] first : List.of(unread, longBlock)) {
+      for (byte[] file :
+          List.of(
+              joinBytes(first, AFTER_MIDNIGHT),
+              joinBytes(createFrame(first), createFrame(AFTER_MIDNIGHT)))) {
+        readFile(file);
+
+        assertThat(timesMillis).isNotEmpty();
+        assertThat(errors).isEmpty();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 21_600, 43_200, 64_800})
+  void targetOfAFileWaitsForItsRadarAtAnyTimeOfDay(int secondOfDay) throws IOException {
+    readFile(
+        joinBytes(
+            HexFormat.of().parseHex("300010d1100e02%06x640040000007".formatted(secondOfDay * 128)),
+            createBlock(secondOfDay),
+            createBlock(secondOfDay + 1),
+            HexFormat.of().parseHex("22000f81100e020064200000100000")));
+
+    assertThat(errors).isEmpty();
+    assertThat(timesMillis).hasSize(3);
+  }
+
+  @Test
+  void captureCanHaveSnmpAndAClockThatStartsAt1970() throws IOException {
+    ByteBuffer file = ByteBuffer.allocate(1_000);
+    writePcap(
+        List.of(
+            createPacket(createDatagram(BEFORE_MIDNIGHT), 0),
+            createPacket(createDatagram(HexFormat.of().parseHex("3003020101")), 0)),
+        file);
+    readFile(Arrays.copyOf(file.putInt(24, 5).array(), file.position()));
+
+    assertThat(timesMillis).containsExactly(86_399_000L);
+    assertThat(errors).isEmpty();
   }
 
   private static void writePcap(List<byte[]> packets, ByteBuffer file) {

@@ -389,6 +389,20 @@ class FeedRunTest {
     assertThat(getLatitudesByTime()).containsExactly(1, 2, 3);
   }
 
+  @Test
+  void recordWithoutASquawkDoesNotEndAnEmergencySquawk() throws Exception {
+    String table =
+        """
+        time,icao24,lat,lon,velocity,baroaltitude,squawk
+        1800000000,4b1908,54,18,100,900,7700
+        1800000001,4b1908,54,18.001,100,900,
+        """;
+
+    // The server would answer a cancellation with 404.
+    assertThat(submitFiles(0, writeFile("states.csv", table))).isTrue();
+    assertThat(savedReports).anyMatch(report -> report.has("cot_detail"));
+  }
+
   private void answerName(HttpExchange exchange) throws IOException {
     nameTimes.add(Long.valueOf(exchange.getRequestHeaders().getFirst("Trackpicture-Decided-At")));
     exchange.sendResponseHeaders(200, 0);

@@ -22,10 +22,17 @@ final class AisDecoder extends FeedDecoder {
 
   // The safety messages of beacons, after IEC 61097-14 and ITU-R M.1371, and of distress buttons.
   private static final Pattern BEACON_ACTIVE = Pattern.compile("(SART|MOB|EPIRB) ACTIVE.*");
-  private static final Pattern MAYDAY = Pattern.compile("(?!.*(RELAY|TEST))MAYDAY.*");
+
+  /** A relay, an acknowledgement and the end of radio silence start with the word too. */
+  private static final Pattern MAYDAY =
+      Pattern.compile(
+          "(?!.*(MAYDAY\\W*(RELAY|RECEIVED)\\b|\\b(RECEIVED|RRR)\\W+MAYDAY|SEELONCE FEENEE"
+              + "|(?<!\\bNOT A |\\bNO |\\bNOT )\\bTEST(ING)?\\b))\\W*MAYDAY.*");
+
+  /** In a longer text, OFF starts a location. */
   private static final Pattern DISTRESS_END =
       Pattern.compile(
-          "(SART|MOB|EPIRB) (OFF|TEST).*|(SART|MOB|EPIRB|MAYDAY) CANCEL.*|CANCEL MAYDAY.*");
+          "(SART|MOB|EPIRB) (OFF\\W*|TEST\\b.*)|(SART|MOB|EPIRB|MAYDAY) CANCEL.*|CANCEL MAYDAY.*");
 
   /**
    * A coarse position this soon after a precise one is not reported. The owner would discard it,
@@ -101,7 +108,7 @@ final class AisDecoder extends FeedDecoder {
     if (safetyText != null) {
       decodeSafetyText(payload.readTrackId(), safetyText, time, sink);
     }
-    if (position != null && position.isAvailable()) {
+    if (position != null && hasUsablePosition(payload.readTrackId(), position, sink)) {
       decodePosition(payload, position, time, sink);
     } else if (position != null && name == null) {
       sink.onEvent("without_position");
@@ -109,6 +116,14 @@ final class AisDecoder extends FeedDecoder {
     if (position != null && position.readStatus() >= 0) {
       decodeStatus(payload, position, time, sink);
     }
+  }
+
+  /** The last position of a sender in distress is the only clue to where it is. */
+  private boolean hasUsablePosition(String trackId, AisPosition position, FeedSink sink) {
+    return position.hasCoordinates()
+        && (position.hasFix()
+            || position.readStatus() == Distress.AIS_BEACON_STATUS
+            || signals.getSignal(trackId, sink) != null);
   }
 
   /** {@code millis} is that of receipt unless it {@code isStated}, in the line or by a clock. */

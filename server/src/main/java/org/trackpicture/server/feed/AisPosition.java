@@ -104,15 +104,16 @@ final class AisPosition {
     };
   }
 
-  /**
-   * Without a fix, a transponder sends latitude 91 and longitude 181, or zeros, or its last
-   * position with time stamp 63.
-   */
-  boolean isAvailable() {
+  /** Without a fix, a transponder sends latitude 91 and longitude 181, or zeros. */
+  boolean hasCoordinates() {
     return readLatitude() != 91
         && readLongitude() != 181
-        && (readLatitude() != 0 || readLongitude() != 0)
-        && readTimeStamp() != TIME_STAMP_INOPERATIVE;
+        && (readLatitude() != 0 || readLongitude() != 0);
+  }
+
+  /** A transponder that has lost its fix can send its last position with time stamp 63. */
+  boolean hasFix() {
+    return readTimeStamp() != TIME_STAMP_INOPERATIVE;
   }
 
   boolean hasSecond() {

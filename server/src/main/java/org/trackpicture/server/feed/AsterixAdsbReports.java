@@ -7,9 +7,11 @@ import static org.trackpicture.server.feed.AsterixTarget.SPEED_UNIT;
 import static org.trackpicture.server.feed.AsterixTarget.TIME_UNIT_MILLIS;
 import static org.trackpicture.server.feed.AsterixTarget.selectStated;
 
-import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Set;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.server.feed.AsterixCategory.Item;
+import org.trackpicture.server.feed.AsterixTarget.SignalField;
 import org.trackpicture.server.report.AircraftQualifiers;
 import org.trackpicture.server.report.Distress;
 
@@ -34,6 +36,7 @@ final class AsterixAdsbReports {
 
   private static final int ICAO_ADDRESS_TYPE = 0;
   private static final int DUPLICATE_ADDRESS_TYPE = 1;
+  private static final int VEHICLE_ADDRESS_TYPE = 2;
   private static final int FIELD_MONITOR_BIT = 6;
   private static final int SIMULATED_BIT = 10;
   private static final int TEST_TARGET_BIT = 11;
@@ -44,10 +47,12 @@ final class AsterixAdsbReports {
   private static final int PERMANENT_ALERT = 1;
   private static final int HEIGHT_OUT_OF_RANGE = 0x7FFF;
 
-  private AsterixAdsbReports() {}
+  /** The sensors that send one record per ADS-B message. Their names have 16 bits. */
+  private final Set<String> partialSensorNames = new HashSet<>();
 
-  static AsterixTarget readTarget(AsterixRecord record) {
+  AsterixTarget readTarget(String sensorName, AsterixRecord record) {
     AsterixTarget target = new AsterixTarget();
+    target.isAdsb = true;
     Item time =
         record.hasItem(POSITION_TIME)
             ? POSITION_TIME
@@ -67,9 +72,17 @@ final class AsterixAdsbReports {
     target.isSpurious = record.readFlag(DESCRIPTOR, FIELD_MONITOR_BIT);
     target.setEmitterCategory(record.readCode(EMITTER_CATEGORY, 0, 8));
     target.callsign = record.readCallsign(CALLSIGN, 0);
-    target.squawk = record.readSquawk(MODE_3A);
-    target.statesEmergency = record.hasItem(STATUS);
-    target.emergency = readEmergency(record);
+    target.isSurfaceEmitter |= addressType == VEHICLE_ADDRESS_TYPE;
+    target.setSquawk(record.readSquawk(MODE_3A));
+    boolean hasPosition = record.hasItem(POSITION) || record.hasItem(PRECISE_POSITION);
+    boolean hasIdentity = record.hasItem(CALLSIGN) || record.hasItem(MODE_3A);
+    if (!hasPosition && record.hasItem(CALLSIGN) != record.hasItem(MODE_3A)) {
+      partialSensorNames.add(sensorName);
+    }
+    target.isPartial = !(hasPosition && hasIdentity) && partialSensorNames.contains(sensorName);
+    if (record.hasItem(STATUS)) {
+      readSignals(record, target);
+    }
     if (record.readCode(DESCRIPTOR, FAILED_CHECKS_BIT, 5) == 0) {
       readKinematics(record, target);
     }
@@ -104,10 +117,13 @@ final class AsterixAdsbReports {
             Double.NaN);
   }
 
-  private static @Nullable Distress readEmergency(AsterixRecord record) {
-    Distress stated = Distress.fromEmergencyState(record.readCode(STATUS, 3, 3));
+  /** readsb writes any changed squawk as a permanent alert. */
+  private static void readSignals(AsterixRecord record, AsterixTarget target) {
+    Distress state = Distress.fromEmergencyState(record.readCode(STATUS, 3, 3));
     boolean isFlagged =
-        record.readFlag(STATUS, 2) || record.readCode(STATUS, 6, 2) == PERMANENT_ALERT;
-    return stated == null && isFlagged ? Distress.GENERAL : stated;
+        record.readFlag(STATUS, 2)
+            || (record.readCode(STATUS, 6, 2) == PERMANENT_ALERT && !target.isPartial);
+    target.setSignal(SignalField.ADS_B_STATE, state);
+    target.setSignal(SignalField.FLAG, isFlagged && state == null ? Distress.GENERAL : null);
   }
 }

@@ -19,7 +19,7 @@ enum AsterixCategory {
       "010:2 040:x 161:2 015:1 071:3 130:6 131:8 072:3 150:2 151:2 080:3 073:3 074:4 075:3"
           + " 076:4 140:2 090:x 210:1 070:2 230:2 145:2 152:2 200:1 155:2 157:2 160:4 165:2 077:3"
           + " 170:6 020:1 220:2,2,2,1 146:2 148:2 110:x,r15 016:1"
-          + " 008:1 271:x 132:1 250:r8 260:7 400:1 295:1"
+          + " 008:1 271:o 132:1 250:r8 260:7 400:1 295:1"
           + ",1".repeat(22)
           + " - - - - - RE SP"),
   RADAR_SERVICE(
@@ -44,6 +44,8 @@ enum AsterixCategory {
     FIXED,
     /** Parts of equal length follow for as long as the last bit of one is set. */
     EXTENDED,
+    /** A second byte follows if the last bit of the first is set. Its own last bit is data. */
+    EXTENDED_ONCE,
     /** A count precedes parts of equal length. */
     REPETITIVE,
     /** The first byte is the length. */
@@ -66,7 +68,8 @@ enum AsterixCategory {
   private final Map<String, Item> itemsByName = new HashMap<>();
 
   /**
-   * In {@code profile}, x marks an extended item, r a repetitive one, and commas a compound one.
+   * In {@code profile}, x marks an extended item, o one that is extended once, r a repetitive one,
+   * and commas a compound one.
    */
   AsterixCategory(int number, String profile) {
     this.number = number;
@@ -109,6 +112,7 @@ enum AsterixCategory {
             ? Structure.COMPOUND
             : switch (format.charAt(0)) {
               case 'x' -> Structure.EXTENDED;
+              case 'o' -> Structure.EXTENDED_ONCE;
               case 'r' -> Structure.REPETITIVE;
               case 'R', 'S' -> Structure.EXPLICIT;
               default -> Structure.FIXED;

@@ -28,6 +28,8 @@ public final class AsterixDecoder implements FrameDecoder {
   private final Map<String, RadarSite> sitesByName;
   private final Deque<WaitingRecord> waitingRecords = new ArrayDeque<>();
   private final AsterixTracks tracks = new AsterixTracks();
+  private final AsterixAdsbReports adsbReports = new AsterixAdsbReports();
+  private boolean hasReceiptTimes = true;
   private long lastTimeMillis;
 
   /** A position that a radar states replaces the one in {@code sitesByName}. */
@@ -38,6 +40,21 @@ public final class AsterixDecoder implements FrameDecoder {
   /** Returns whether {@code categoryNumber} is that of a category that is read. */
   public static boolean readsCategory(int categoryNumber) {
     return AsterixCategory.findCategory(categoryNumber) != null;
+  }
+
+  /** Returns whether {@code block} is of a category that is read, and has only whole records. */
+  public static boolean isReadableBlock(byte[] block) {
+    AsterixCategory category = AsterixCategory.findCategory(Byte.toUnsignedInt(block[0]));
+    try {
+      return category != null && !AsterixRecord.parseBlock(block, category).isEmpty();
+    } catch (InvalidReportException exception) {
+      return false;
+    }
+  }
+
+  /** Declares that the times of the frames only select a date, so that none causes a timeout. */
+  public void disableTimeouts() {
+    hasReceiptTimes = false;
   }
 
   /** Returns the time of the last dated target, or 0 before the first. */
@@ -97,7 +114,8 @@ public final class AsterixDecoder implements FrameDecoder {
           record.readCode(sourceItem, 0, 8) + ":" + record.readCode(sourceItem, 8, 8);
       switch (category) {
         case ADS_B ->
-            reportTarget(sensorName, AsterixAdsbReports.readTarget(record), receivedAtMillis, sink);
+            reportTarget(
+                sensorName, adsbReports.readTarget(sensorName, record), receivedAtMillis, sink);
         case SYSTEM_TRACK ->
             reportTarget(
                 sensorName, AsterixSystemTracks.readTarget(record), receivedAtMillis, sink);
@@ -106,7 +124,7 @@ public final class AsterixDecoder implements FrameDecoder {
         case RADAR_SERVICE -> decodeRadarService(sensorName, record, sink);
       }
     }
-    discardWaitingRecords(receivedAtMillis - SITE_TIMEOUT_MILLIS, sink);
+    discardWaitingRecords(hasReceiptTimes ? receivedAtMillis - SITE_TIMEOUT_MILLIS : 0, sink);
   }
 
   private void decodeRadarTarget(WaitingRecord waiting, FeedSink sink) {
@@ -159,11 +177,13 @@ public final class AsterixDecoder implements FrameDecoder {
                   Math.round(target.timeOfDayMillis) - receivedAtMillis + DAY_MILLIS / 2,
                   DAY_MILLIS)
               - DAY_MILLIS / 2;
+      // A recorder without a clock starts at 1970.
+      timeMillis += timeMillis < 0 ? DAY_MILLIS : 0;
       lastTimeMillis = timeMillis;
     }
     try {
       sink.onSensor(sensorName);
-      tracks.reportTarget(sensorName, target, timeMillis, isDated, sink);
+      tracks.reportTarget(new SensorTarget(sensorName, target, timeMillis, isDated), sink);
     } catch (InvalidReportException exception) {
       sink.onInvalid("sensor " + sensorName + ": " + exception.getMessage());
     }

@@ -9,9 +9,11 @@ import static org.trackpicture.server.feed.AsterixTarget.TIME_UNIT_MILLIS;
 import static org.trackpicture.server.feed.AsterixTarget.combineDeviations;
 import static org.trackpicture.server.feed.AsterixTarget.omitZero;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.server.feed.AsterixCategory.Item;
+import org.trackpicture.server.feed.AsterixTarget.SignalField;
 import org.trackpicture.server.report.Distress;
 
 /** Reads CAT048, the targets of one radar, and that radar's position from CAT034. */
@@ -28,6 +30,7 @@ final class AsterixRadarReports {
   private static final Item VELOCITY = AsterixCategory.RADAR_TARGET.getItem("200");
   private static final Item STATUS = AsterixCategory.RADAR_TARGET.getItem("170");
   private static final Item DEVIATIONS = AsterixCategory.RADAR_TARGET.getItem("210");
+  private static final Item WARNINGS = AsterixCategory.RADAR_TARGET.getItem("030");
   private static final Item MEASURED_HEIGHT = AsterixCategory.RADAR_TARGET.getItem("110");
   private static final Item SITE = AsterixCategory.RADAR_SERVICE.getItem("120");
 
@@ -41,6 +44,11 @@ final class AsterixRadarReports {
   private static final int LAST_RECORD_BIT = 8;
   private static final int GHOST_BIT = 9;
   private static final int SLANT_CORRECTED_BIT = 11;
+
+  /** A reflection, a sidelobe's reply, a reply to the previous pulse, and a phantom plot. */
+  private static final Set<Integer> FALSE_REPLY_CODES = Set.of(1, 2, 4, 10);
+
+  private static final int DUPLICATE_ADDRESS_CODE = 16;
 
   private AsterixRadarReports() {}
 
@@ -65,13 +73,18 @@ final class AsterixRadarReports {
         record.readFlag(DESCRIPTOR, SIMULATED_BIT) || record.readFlag(DESCRIPTOR, TEST_TARGET_BIT);
     target.isSpurious =
         record.readFlag(DESCRIPTOR, FIELD_MONITOR_BIT) || record.readFlag(STATUS, GHOST_BIT);
+    for (int code : record.readExtentCodes(WARNINGS)) {
+      target.isSpurious |= FALSE_REPLY_CODES.contains(code);
+      target.hasDuplicateAddress |= code == DUPLICATE_ADDRESS_CODE;
+    }
     target.isLastRecord = record.readFlag(STATUS, LAST_RECORD_BIT);
     target.callsign = record.readCallsign(CALLSIGN, 0);
     // The first two bits of a reply mark a code that is not validated or is garbled.
-    target.squawk = record.readCode(MODE_3A, 0, 2) == 0 ? record.readSquawk(MODE_3A) : null;
-    target.statesEmergency = target.squawk != null;
-    target.emergency =
-        record.readFlag(DESCRIPTOR, MILITARY_EMERGENCY_BIT) ? Distress.GENERAL : null;
+    target.setSquawk(record.readCode(MODE_3A, 0, 2) == 0 ? record.readSquawk(MODE_3A) : null);
+    boolean isFlagged = record.readFlag(DESCRIPTOR, MILITARY_EMERGENCY_BIT);
+    if (isFlagged || target.squawk != null) {
+      target.setSignal(SignalField.FLAG, isFlagged ? Distress.GENERAL : null);
+    }
     target.setAltitude(
         record.readCode(FLIGHT_LEVEL, 0, 2) == 0
             ? record.readSignedQuantity(FLIGHT_LEVEL, 2, 14, QUARTER_FLIGHT_LEVEL)

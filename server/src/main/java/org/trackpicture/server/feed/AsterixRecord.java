@@ -2,6 +2,7 @@ package org.trackpicture.server.feed;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.feed.AsterixCategory.Item;
 import org.trackpicture.server.report.InvalidReportException;
@@ -69,6 +70,16 @@ final class AsterixRecord {
 
   boolean readFlag(Item item, int bit) {
     return readUnsigned(item, bit, 1) == 1;
+  }
+
+  /** Returns the seven bits of each byte of an extended item. */
+  List<Integer> readExtentCodes(Item item) {
+    int offset = offsets[item.index()];
+    return hasItem(item)
+        ? IntStream.range(offset, skipExtents(offset, 1))
+            .mapToObj(index -> getByte(index) >> 1)
+            .toList()
+        : List.of();
   }
 
   /** Returns NaN if the item is absent. */
@@ -142,6 +153,7 @@ final class AsterixRecord {
         switch (item.structure()) {
           case SPARE, FIXED -> offset + item.partLength();
           case EXTENDED -> skipExtents(offset, item.partLength());
+          case EXTENDED_ONCE -> offset + (isExtended(offset) ? 2 : 1);
           case REPETITIVE -> offset + 1 + getByte(offset) * item.partLength();
           case EXPLICIT -> offset + Math.max(1, getByte(offset));
           case COMPOUND -> skipItems(item.subitems(), offset);

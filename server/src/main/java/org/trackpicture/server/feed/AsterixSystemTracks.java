@@ -10,6 +10,7 @@ import static org.trackpicture.server.feed.AsterixTarget.selectStated;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.server.feed.AsterixCategory.Item;
+import org.trackpicture.server.feed.AsterixTarget.SignalField;
 import org.trackpicture.server.report.Distress;
 import org.trackpicture.server.report.TransponderIds;
 
@@ -43,6 +44,7 @@ final class AsterixSystemTracks {
   private static final int LAST_RECORD_BIT = 9;
   private static final int FIRST_RECORD_BIT = 10;
   private static final int MILITARY_EMERGENCY_BIT = 19;
+  private static final int COASTING_BIT = 24;
   private static final int EMERGENCY_STATE_BIT = 34;
   private static final int PLANNED_CALLSIGN_LENGTH = 7;
 
@@ -63,9 +65,8 @@ final class AsterixSystemTracks {
     target.isSurfaceEmitter |= record.readCode(VEHICLE_FLEET, 0, 8) != 0;
     target.callsign = readCallsign(record);
     // The first two bits mark a code that is not validated or is garbled.
-    target.squawk = record.readCode(MODE_3A, 0, 2) == 0 ? record.readSquawk(MODE_3A) : null;
-    target.statesEmergency = record.hasItem(STATUS);
-    target.emergency = readEmergency(record);
+    target.setSquawk(record.readCode(MODE_3A, 0, 2) == 0 ? record.readSquawk(MODE_3A) : null);
+    readSignals(record, target);
     readKinematics(record, target);
     return target;
   }
@@ -111,11 +112,22 @@ final class AsterixSystemTracks {
             Double.NaN);
   }
 
-  private static @Nullable Distress readEmergency(AsterixRecord record) {
+  /** An absent extent of the status has only zeros, but a coasting track has had no reply. */
+  private static void readSignals(AsterixRecord record, AsterixTarget target) {
+    boolean isMeasured = record.hasItem(STATUS) && !record.readFlag(STATUS, COASTING_BIT);
+    boolean isFlagged = record.readFlag(STATUS, MILITARY_EMERGENCY_BIT);
+    if (isMeasured || isFlagged) {
+      target.setSignal(SignalField.FLAG, isFlagged ? Distress.GENERAL : null);
+    }
     int state = record.readCode(STATUS, EMERGENCY_STATE_BIT, 3);
-    return record.readFlag(STATUS, MILITARY_EMERGENCY_BIT)
-        ? Distress.GENERAL
-        : Distress.fromEmergencyState(state != 0 ? state : record.readCode(REPORTED_STATUS, 13, 3));
+    if (isMeasured || state != 0) {
+      target.setSignal(SignalField.TRACK_STATE, Distress.fromEmergencyState(state));
+    }
+    if (record.hasItem(REPORTED_STATUS)) {
+      target.setSignal(
+          SignalField.ADS_B_STATE,
+          Distress.fromEmergencyState(record.readCode(REPORTED_STATUS, 13, 3)));
+    }
   }
 
   private static @Nullable String readCallsign(AsterixRecord record) {

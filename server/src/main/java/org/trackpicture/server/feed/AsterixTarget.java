@@ -1,5 +1,7 @@
 package org.trackpicture.server.feed;
 
+import java.util.EnumMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.server.report.Distress;
@@ -18,6 +20,17 @@ final class AsterixTarget {
   private static final int FIRST_SURFACE_CATEGORY = 20;
   private static final int LAST_SURFACE_CATEGORY = 24;
 
+  /** The parts of a record that can signal distress. */
+  enum SignalField {
+    SQUAWK,
+    /** A military emergency, or the flag or permanent alert of ADS-B. */
+    FLAG,
+    /** The emergency state as the aircraft has sent it. */
+    ADS_B_STATE,
+    /** The emergency state of a system track. */
+    TRACK_STATE
+  }
+
   double timeOfDayMillis = Double.NaN;
   int trackNumber = NO_TRACK_NUMBER;
 
@@ -35,7 +48,13 @@ final class AsterixTarget {
   /** Whether it is a field monitor, a ghost or invalid by its sensor's own checks. */
   boolean isSpurious;
 
+  boolean isAdsb;
+
+  /** Whether it stands for one ADS-B message, and has default values for the other messages'. */
+  boolean isPartial;
+
   boolean isSimulated;
+  boolean statesEmitterCategory;
   boolean isSurfaceEmitter;
   double latitude = Double.NaN;
   double longitude = Double.NaN;
@@ -47,10 +66,37 @@ final class AsterixTarget {
   @Nullable String callsign;
   @Nullable String squawk;
 
-  /** Whether the record has an item that would show {@link #emergency}. */
-  boolean statesEmergency;
+  private int statedFieldMask;
+  private Map<SignalField, Distress> distressByField = Map.of();
 
-  @Nullable Distress emergency;
+  /** Records that {@code field} signals {@code distress}, or if that is null, denies any. */
+  void setSignal(SignalField field, @Nullable Distress distress) {
+    statedFieldMask |= 1 << field.ordinal();
+    if (distress != null) {
+      distressByField =
+          distressByField.isEmpty() ? new EnumMap<>(SignalField.class) : distressByField;
+      distressByField.put(field, distress);
+    }
+  }
+
+  void setSquawk(@Nullable String newSquawk) {
+    squawk = newSquawk;
+    if (Distress.isStatedBySquawk(newSquawk)) {
+      setSignal(SignalField.SQUAWK, Distress.fromSquawk(newSquawk));
+    }
+  }
+
+  boolean statesField(SignalField field) {
+    return (statedFieldMask & (1 << field.ordinal())) != 0;
+  }
+
+  boolean hasDistress() {
+    return !distressByField.isEmpty();
+  }
+
+  Map<SignalField, Distress> getDistressByField() {
+    return distressByField;
+  }
 
   boolean hasPosition() {
     return !Double.isNaN(latitude) && (latitude != 0 || longitude != 0);
@@ -63,6 +109,7 @@ final class AsterixTarget {
   }
 
   void setEmitterCategory(int category) {
+    statesEmitterCategory = category != 0;
     isSurfaceEmitter = category >= FIRST_SURFACE_CATEGORY && category <= LAST_SURFACE_CATEGORY;
   }
 

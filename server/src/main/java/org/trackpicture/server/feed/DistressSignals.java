@@ -20,8 +20,17 @@ public final class DistressSignals {
   private static final long VALIDITY_MILLIS = Distress.VALIDITY_SECONDS * 1000L;
   private static final int MAX_TRACK_COUNT = 10_000;
 
-  /** A track's latest signal, which is null once it has ended. */
-  private record State(@Nullable Distress distress, long statedAtMillis, long alertedAtMillis) {}
+  /** An alert that the picture does not show after this time is raised again. */
+  private static final long MIN_RETRY_MILLIS = 1_000;
+
+  /**
+   * A track's latest signal, which is null once it has ended.
+   *
+   * @param retryMillis how long its alert may take to be shown, or 0 once it has been. It doubles,
+   *     so that a lagging picture causes few alerts.
+   */
+  private record State(
+      @Nullable Distress distress, long statedAtMillis, long alertedAtMillis, long retryMillis) {}
 
   /** Receives the alerts and their cancellations. */
   public interface Output {
@@ -37,12 +46,17 @@ public final class DistressSignals {
     default @Nullable Alert findShownEmergency(String trackId) {
       return null;
     }
+
+    /** Returns whether the picture is known to show no certain emergency of {@code trackId}. */
+    default boolean lacksEmergency(String trackId) {
+      return false;
+    }
   }
 
   private final Map<String, State> statesByTrack = new LruMap<>(MAX_TRACK_COUNT);
 
   /** Returns the track's signal, or null. */
-  @Nullable Distress getSignal(String trackId, Output sink) {
+  public @Nullable Distress getSignal(String trackId, Output sink) {
     State state = findState(trackId, sink);
     return state == null ? null : state.distress();
   }
@@ -54,11 +68,14 @@ public final class DistressSignals {
     return alert == null
         ? state
         : new State(
-            Distress.fromDetail(alert.detail()), alert.statedAtMillis(), alert.statedAtMillis());
+            Distress.fromDetail(alert.detail()), alert.statedAtMillis(), alert.statedAtMillis(), 0);
   }
 
-  /** Reads a message that states {@code distress}, or if that is null, that there is none. */
-  public void reportSignal(
+  /**
+   * Reads a message that states {@code distress}, or if that is null, that there is none. Returns
+   * false if the message is older than the track's last one.
+   */
+  public boolean reportSignal(
       String trackId,
       @Nullable Distress distress,
       Description description,
@@ -69,22 +86,34 @@ public final class DistressSignals {
     long elapsedMillis = state == null ? Long.MAX_VALUE : timeMillis - state.statedAtMillis();
     // A delayed message is obsolete. A larger step back comes from a wrong clock.
     if (elapsedMillis < 0 && elapsedMillis > -VALIDITY_MILLIS) {
-      return;
+      return false;
     }
+    Distress active = state == null ? null : state.distress();
     if (distress == null) {
-      if (state != null && state.distress() != null) {
+      if (state != null && active != null) {
         long endMillis = timeMillis == state.alertedAtMillis() ? timeMillis + 1 : timeMillis;
-        statesByTrack.put(trackId, new State(null, timeMillis, endMillis));
+        statesByTrack.put(trackId, new State(null, timeMillis, endMillis, 0));
         sink.onCancellation(trackId, AlertKind.EMERGENCY, endMillis, isDated);
       }
-    } else if (state != null
-        && state.distress() != null
-        && (state.distress() == distress || distress == Distress.GENERAL)
-        && Math.abs(timeMillis - state.alertedAtMillis()) < REPEAT_INTERVAL_MILLIS) {
-      statesByTrack.put(trackId, new State(state.distress(), timeMillis, state.alertedAtMillis()));
-    } else {
-      statesByTrack.put(trackId, new State(distress, timeMillis, timeMillis));
-      sink.onReport(distress.createAlert(trackId, timeMillis, description), isDated);
+      return true;
     }
+    Distress raised = distress;
+    long retryMillis = MIN_RETRY_MILLIS;
+    if (state != null && active != null && (active == distress || distress == Distress.GENERAL)) {
+      // Another feed or an operator can have ended the alert while the signal continues.
+      boolean isMissing = sink.lacksEmergency(trackId);
+      long ageMillis = Math.abs(timeMillis - state.alertedAtMillis());
+      long pendingMillis = isMissing ? state.retryMillis() : 0;
+      if (ageMillis < (isMissing ? Math.max(1, pendingMillis) : REPEAT_INTERVAL_MILLIS)) {
+        statesByTrack.put(
+            trackId, new State(active, timeMillis, state.alertedAtMillis(), pendingMillis));
+        return true;
+      }
+      raised = isMissing ? active : distress;
+      retryMillis = Math.max(MIN_RETRY_MILLIS, Math.min(2 * pendingMillis, REPEAT_INTERVAL_MILLIS));
+    }
+    statesByTrack.put(trackId, new State(raised, timeMillis, timeMillis, retryMillis));
+    sink.onReport(raised.createAlert(trackId, timeMillis, description), isDated);
+    return true;
   }
 }

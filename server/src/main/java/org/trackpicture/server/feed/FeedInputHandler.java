@@ -12,18 +12,22 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
-import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.access.Role;
+import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.task.TaskErrors;
 
@@ -144,28 +148,71 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   /**
-   * An unmarked CoT event is real. The decoder states that only for the exercises that it has seen,
-   * which excludes those before a restart.
+   * An unmarked CoT event or ASTERIX target is real. The decoder states that only for the exercises
+   * that it has seen, which excludes those before a restart.
    */
   private SensorReport endExercise(SensorReport report, String source) {
-    if (protocol != FeedProtocol.COT || report.description().exercise() != null) {
+    if (!(protocol == FeedProtocol.COT || protocol == FeedProtocol.ASTERIX)
+        || report.description().exercise() != null) {
       return report;
     }
-    Attributes shown = services.fanOut().getMarkedTracks().getAttributes(report.trackId());
-    return Boolean.TRUE.equals(shown.values().exercise()) && shown.belongsOnlyTo(source)
+    TrackState shown = services.fanOut().getMarkedTracks().findTrack(report.trackId());
+    return shown != null && claimsExercise(shown, source)
         ? report.withDescription(report.description().withValue(Field.EXERCISE, false))
         : report;
   }
 
+  private static boolean claimsExercise(TrackState track, String source) {
+    return track.attributes().facts().facts().sources().stream()
+        .filter(facts -> Scope.getSourceName(facts.source()).equals(source))
+        .map(facts -> facts.findClaim(Field.EXERCISE))
+        .anyMatch(claim -> claim != null && claim.value().equals(true));
+  }
+
   @Override
   public @Nullable Alert findShownEmergency(String trackId) {
-    for (Alert alert : services.fanOut().getMarkedTracks().getAttributes(trackId).alerts()) {
-      if (alert.kind() == AlertKind.EMERGENCY
-          && alert.source().equals(resolveSource(trackId, Description.NONE))) {
-        return alert;
-      }
+    Alert alert = findEmergency(findAlertedTrack(trackId));
+    return alert != null && alert.source().equals(resolveSource(trackId, Description.NONE))
+        ? alert
+        : null;
+  }
+
+  @Override
+  public boolean lacksEmergency(String trackId) {
+    Alert alert = findEmergency(findAlertedTrack(trackId));
+    return alert == null || alert.isOrderUncertain();
+  }
+
+  @Override
+  public @Nullable LastPosition findAlertPosition(String trackId) {
+    TrackState track = findAlertedTrack(trackId);
+    if (track == null) {
+      return null;
     }
-    return null;
+    Observation observation = track.observation();
+    Precision precision = submitter.getPrecision();
+    return new LastPosition(
+        precision.toDegrees(observation.latitude()),
+        precision.toDegrees(observation.longitude()),
+        precision.toMetresPerSecond(observation.speed()),
+        precision.toMillis(observation.time()));
+  }
+
+  /** A local contact includes the alerts of its saved track. */
+  private @Nullable TrackState findAlertedTrack(String trackId) {
+    LocalContact contact = services.fanOut().getLocalContacts().findContact(trackId);
+    TrackState track =
+        contact != null ? contact.state() : services.fanOut().getMarkedTracks().findTrack(trackId);
+    return track != null && track.attributes().isAlert() ? track : null;
+  }
+
+  private static @Nullable Alert findEmergency(@Nullable TrackState track) {
+    return track == null
+        ? null
+        : track.attributes().alerts().stream()
+            .filter(alert -> alert.kind() == AlertKind.EMERGENCY)
+            .findFirst()
+            .orElse(null);
   }
 
   /** A retry keeps this receipt. */

@@ -1,5 +1,6 @@
 package org.trackpicture.server.feed;
 
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.report.OptionalValues;
 
 /** Receives what a {@link FeedDecoder} finds. Every message leads to at least one call. */
@@ -35,6 +36,11 @@ public interface FeedSink extends DistressSignals.Output {
 
   /** Names the sensor of the following calls, if the messages of one sender come from several. */
   default void onSensor(String sensorName) {}
+
+  /** Returns the position of {@code trackId} if the picture shows it with an alert, or null. */
+  default @Nullable LastPosition findAlertPosition(String trackId) {
+    return null;
+  }
 
   default void onPing() {
     onEvent("ping");

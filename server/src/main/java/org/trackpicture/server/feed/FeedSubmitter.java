@@ -67,6 +67,10 @@ final class FeedSubmitter {
     this.executor = executor;
   }
 
+  Precision getPrecision() {
+    return precision;
+  }
+
   FeedCounters getCounters() {
     return counters;
   }

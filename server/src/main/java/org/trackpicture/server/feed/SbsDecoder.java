@@ -107,7 +107,7 @@ final class SbsDecoder extends FeedDecoder {
             ? Distress.GENERAL
             : squawked;
     if (distress != null
-        || values.squawk() != null
+        || Distress.isStatedBySquawk(values.squawk())
         || (values.hasEmergencyFlag() != null
             && signals.getSignal(trackId, sink) == Distress.GENERAL)) {
       signals.reportSignal(

@@ -50,6 +50,7 @@ final class SensedTracks {
     final RecentValue course = new RecentValue();
     boolean isGeometricAltitude;
     boolean isAirborne;
+    boolean isSurfaceEmitter;
     @Nullable String label;
 
     /** The time with which a live feed has submitted {@code label} as a name. */

@@ -38,6 +38,9 @@ public final class TakProtobuf {
   private static final Pattern ILLEGAL_XML_CHARACTER =
       Pattern.compile("[\\x00-\\x1F\\uFFFE\\uFFFF]");
 
+  private static final Pattern DECLARATION = Pattern.compile("\\A\\s*<\\?xml [^>]*>");
+  private static final Pattern BARE_AMPERSAND = Pattern.compile("&(?!#?\\w{1,8};)");
+
   private enum Type {
     TEXT,
     TIME,
@@ -157,13 +160,18 @@ public final class TakProtobuf {
     // An element of the XML text has precedence over a typed one, so it comes first.
     appendStartTag(xml, POINT, event)
         .append("/><detail>")
-        .append(getBytes(detail, XML_DETAIL_FIELD).toStringUtf8());
+        .append(repairDetail(getBytes(detail, XML_DETAIL_FIELD).toStringUtf8()));
     for (Element element : DETAILS) {
       if (detail.containsKey(element.number())) {
         appendStartTag(xml, element, readMessage(detail, element.number())).append("/>");
       }
     }
     return xml.append("</detail></event>").toString();
+  }
+
+  /** Senders build this text by hand, and a fault in it would cost the event's position. */
+  private static String repairDetail(String xml) {
+    return BARE_AMPERSAND.matcher(DECLARATION.matcher(xml).replaceFirst("")).replaceAll("&amp;");
   }
 
   /** Protobuf omits a number that is 0. An empty text and the time 0 are absent attributes. */

@@ -49,6 +49,11 @@ public enum Distress {
     };
   }
 
+  /** Returns whether {@code squawk} raises or denies a signal. Senders write 0000 for no code. */
+  public static boolean isStatedBySquawk(@Nullable String squawk) {
+    return squawk != null && !squawk.equals("0000");
+  }
+
   /** Returns null for the state 0, which is no emergency, and for a reserved one. */
   public static @Nullable Distress fromEmergencyState(int state) {
     return state >= 1 && state <= STATE_NAMES.size()

@@ -31,6 +31,7 @@ import org.trackpicture.server.report.SensorReport;
 class AsterixDecoderTest {
   private static final String TRACK_ID = "asterix:25:12:7";
   private static final String ADDRESS = "11=c04b190810c234820820";
+  private static final String PARTIAL_POSITION = "6=200000f00000";
   private static final long SEED = 20_270_109;
 
   private final RecordingSink sink = new RecordingSink(FeedProtocol.COT);
@@ -103,7 +104,8 @@ class AsterixDecoderTest {
         .extracting(SensorReport::altitudeMetres, report -> report.description().squawk())
         .containsExactly(tuple(Double.NaN, null));
     assertThat(getEvents())
-        .containsExactly("ignored", "ignored", "without_track", "without_position");
+        .containsExactly(
+            "ignored", "ignored", "without_track", "name icao:4b1908 DLH4", "without_position");
   }
 
   @Test
@@ -187,7 +189,7 @@ class AsterixDecoderTest {
   })
   void emergencyRaisesAnAlertUntilItEnds(String items, Distress expected) {
     sendTrack(0, items);
-    sendTrack(4, "");
+    sendTrack(4, "11=01100000");
 
     assertThat(sink.reports).extracting(Distress::fromAlert).containsExactly(null, expected, null);
     assertThat(getEvents()).containsExactly("cancel " + TRACK_ID + " EMERGENCY");
@@ -285,5 +287,62 @@ class AsterixDecoderTest {
     assertThat(sink.reports)
         .singleElement()
         .satisfies(report -> assertThat(report.latitudeDegrees()).isCloseTo(50, within(0.01)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"02, 0", "04, 0", "08, 0", "14, 0", "2302, 0", "22, 1"})
+  void replyThatTheRadarMarksAsFalseIsIgnored(String warnings, int expectedCount) {
+    decodeAt(0, createNorthMarker(), createRadarTarget("16=" + warnings));
+
+    assertThat(sink.reports).hasSize(expectedCount);
+  }
+
+  @Test
+  void oddSizeCodeOfEditionTwoOneEndsItsItem() {
+    decodeAt(0, createAdsbReport("37=0105"));
+
+    assertThat(sink.reports).hasSize(1);
+  }
+
+  @Test
+  void positionHasTheValuesOfEarlierPartialRecords() {
+    decodeAt(
+        0,
+        createPartialRecord(0, "29=10c234820820 30=15"),
+        createPartialRecord(0, "19=0053"),
+        createPartialRecord(0, "26=0800c000"),
+        createPartialRecord(1, PARTIAL_POSITION),
+        createPartialRecord(40, PARTIAL_POSITION));
+
+    assertThat(sink.reports)
+        .extracting(AsterixDecoderTest::formatReport, SensorReport::domain)
+        .containsExactly(
+            tuple("icao:4b1908 45.0000 -22.5000 NaN m 231.5 m/s 270 deg 0123 DLH4", Domain.LAND),
+            tuple("icao:4b1908 45.0000 -22.5000 NaN m NaN m/s NaN deg null DLH4", Domain.LAND));
+  }
+
+  @Test
+  void defaultsOfPartialRecordsNeitherRaiseNorEndAnEmergency() {
+    decodeAt(0, createPartialRecord(0, "19=0053 23=01"));
+    assertThat(sink.reports).isEmpty();
+
+    decodeAt(
+        0,
+        createPartialRecord(1, "19=0053 23=0c"),
+        createPartialRecord(2, "19=0053 23=00"),
+        createPartialRecord(20, PARTIAL_POSITION + " 23=00"));
+    assertThat(sink.reports).extracting(Distress::fromAlert).contains(Distress.MINIMUM_FUEL);
+    assertThat(getEvents()).doesNotContain("cancel icao:4b1908 EMERGENCY");
+
+    decodeAt(0, createPartialRecord(21, "19=0053 23=00"));
+    assertThat(getEvents()).contains("cancel icao:4b1908 EMERGENCY");
+  }
+
+  private static byte[] createPartialRecord(int offsetSeconds, String items) {
+    return createBlock(
+        21,
+        AsterixBlocks.encodeRecord(
+            "1=190c 2=00 11=4b1908 12=%06x %s"
+                .formatted((NOW_SECONDS + offsetSeconds) * 128, items)));
   }
 }

@@ -86,6 +86,11 @@ class DistressSignalsTest {
     "MOB ACTIVE, 1",
     "EPIRB ACTIVE, 1",
     "MAYDAY MAYDAY, 1",
+    "MAYDAY SINKING LATEST POS 5430N, 1",
+    "MAYDAY THIS IS NOT A TEST, 1",
+    "MAYDAY ON FIRE PLEASE RELAY, 1",
+    "MAYDAY TEST, 0",
+    "MAYDAY ANNA THIS IS BERTA RECEIVED MAYDAY, 0",
     "SART TEST, 0",
     "MAYDAY RELAY, 0",
     "GALE WARNING, 0"
@@ -106,6 +111,38 @@ class DistressSignalsTest {
 
     assertThat(getSignals(ais)).containsExactly(Distress.AIS_MAYDAY);
     assertThat(getCancellations(ais)).isEmpty();
+  }
+
+  @Test
+  void textWithALocationDoesNotEndASignal() {
+    sendStatus(0, 14);
+    ais.decodeAt(
+        1_000,
+        AisSentences.createSentences(AisSentences.encodeSafetyText(BEACON, "MOB OFF SKAGEN")));
+
+    assertThat(getCancellations(ais)).isEmpty();
+  }
+
+  @Test
+  void beaconThatHasLostItsFixReportsItsLastPosition() {
+    String bits = AisSentences.encodePosition(BEACON, 54, 18, 1023, 3600, 63);
+    ais.decodeAt(0, AisSentences.createSentences(AisSentences.replaceField(bits, 38, 4, 14)));
+
+    assertThat(ais.reports)
+        .extracting(SensorReport::latitudeDegrees, Distress::fromAlert)
+        .containsExactly(tuple(54.0, null), tuple(0.0, Distress.AIS_BEACON));
+  }
+
+  @Test
+  void signalThatThePictureLacksIsRaisedAgainAtGrowingIntervals() {
+    for (int second = 0; second <= 20; second++) {
+      sbs.lacksEmergency = second >= 5;
+      sbs.decodeAt(second * 1_000L, createSquawkLine("7700,0,-1"));
+    }
+
+    assertThat(sbs.reports)
+        .extracting(report -> (report.observedAtMillis() - RecordingSink.NOW_MILLIS) / 1_000)
+        .containsExactly(0L, 5L, 6L, 8L, 12L, 20L);
   }
 
   private void sendStatus(int second, int status) {

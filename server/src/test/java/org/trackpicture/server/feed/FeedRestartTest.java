@@ -66,6 +66,17 @@ class FeedRestartTest {
   }
 
   @Test
+  void unmarkedEventEndsItsSendersExerciseOfASharedTrack() {
+    String event = CotDecoderTest.createEvent("shared", "a-f-G", "");
+    sendMessage("first", FeedProtocol.COT, event.replace("how=", "opex='e' how="));
+    post.saveAmendment("shared", FakePost.NOW_MILLIS + 500);
+    sendMessage("second", FeedProtocol.COT, event.replace("08:00:00", "08:00:01"));
+    sendMessage("first", FeedProtocol.COT, event.replace("08:00:00", "08:00:02"));
+
+    assertThat(getMarks("shared").isExercise()).isFalse();
+  }
+
+  @Test
   void ordinaryStatusEndsTheAlertOfABeacon() {
     sendMessage("ais", FeedProtocol.AIS, createStatusSentence(14));
     assertThat(getMarks(BEACON_ID).alerts()).hasSize(1);

@@ -1,7 +1,9 @@
 package org.trackpicture.server.feed;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.server.report.SensorReport;
@@ -14,6 +16,8 @@ final class RecordingSink implements FeedSink {
 
   final List<SensorReport> reports = new ArrayList<>();
   final List<String> others = new ArrayList<>();
+  final Map<String, LastPosition> alertPositionsById = new HashMap<>();
+  boolean lacksEmergency;
   private final FeedDecoder decoder;
 
   RecordingSink(FeedProtocol protocol) {
@@ -55,5 +59,15 @@ final class RecordingSink implements FeedSink {
   @Override
   public void onEvent(String event) {
     others.add(event);
+  }
+
+  @Override
+  public boolean lacksEmergency(String trackId) {
+    return lacksEmergency;
+  }
+
+  @Override
+  public @Nullable LastPosition findAlertPosition(String trackId) {
+    return alertPositionsById.get(trackId);
   }
 }

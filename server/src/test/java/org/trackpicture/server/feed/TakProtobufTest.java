@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.server.report.SensorReport;
 
 class TakProtobufTest {
   /** The fields of an event, written from the protocol's definition. */
@@ -59,6 +60,16 @@ class TakProtobufTest {
       assertThat(sink.reports).hasSize(4).containsOnly(sink.reports.get(0));
       assertThat(sink.others).containsOnly("received");
     }
+  }
+
+  @Test
+  void declarationAndBareAmpersandInTheDetailCostNoPosition() {
+    String detail = encodeText(0x0a, "<?xml version='1.0'?><contact callsign='A & B'/>");
+    decodeStream(
+        parseHex(encodeBytes(0xbf, encodeBytes(0x12, EVENT_FIELDS + encodeBytes(0x7a, detail)))),
+        1_000);
+
+    assertThat(sink.reports).extracting(SensorReport::label).containsExactly("A & B");
   }
 
   @Test
