@@ -275,6 +275,8 @@ export type UpdateResult = { decided_at?: number } & (
     }
   | { status: "refused"; reason: string; detail: string }
   | { status: "unknown" }
+  /** A drop has removed only what was unsaved, and the post submits it later. */
+  | { status: "local" }
   /** Set by the console: the report was refused for `reason`, and is in the outbox of `post`. */
   | { status: "queued"; reason: string; post: string }
 );

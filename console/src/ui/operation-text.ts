@@ -68,6 +68,7 @@ export function describeResult(
     (status === "saved" || hasRemovedOnlyContact(entry))
   )
     return { status: "saved", text: "Removed." };
+  if (status === "local") return { status: "saved", text: "Removed." };
   if (status === "saved") return describeSaved(result.version, result.overriddenFields);
   if (status === "superseded")
     return {

@@ -36,7 +36,9 @@ public record SubmitResult(
     /** It was not applied, and never will be. */
     REFUSED,
     /** It may or may not be saved. */
-    UNKNOWN
+    UNKNOWN,
+    /** A drop or a withdrawal has removed only what was unsaved, and the post submits it later. */
+    LOCAL
   }
 
   public SubmitResult(

@@ -1,6 +1,8 @@
 package org.trackpicture.core.facts;
 
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.PositionRules.Outcome;
@@ -13,13 +15,30 @@ import org.trackpicture.core.track.TrackState;
 
 /**
  * An owner's admission, for requests that a post could not save. It keeps a little state per id and
- * forgets none, so its user replaces it from time to time.
+ * source, and forgets all of it at its capacity, as a new owner does.
  */
 public final class LocalAdmission {
-  private final PendingBatch batch;
-  private final Admission admission;
+  private static final int BYTES_PER_REPORTER = 400;
 
-  public LocalAdmission(ClusterSettings settings) {
+  private record Reporter(String trackId, String source) {}
+
+  private final ClusterSettings settings;
+  private final long capacityBytes;
+
+  /** Those that can have state. */
+  private final Set<Reporter> reporters = new HashSet<>();
+
+  private PendingBatch batch;
+  private Admission admission;
+
+  public LocalAdmission(ClusterSettings settings, long capacityBytes) {
+    this.settings = settings;
+    this.capacityBytes = capacityBytes;
+    resetState();
+  }
+
+  private void resetState() {
+    reporters.clear();
     batch = new PendingBatch(new ShardLog(), settings.precision());
     admission = new Admission(settings, batch, new ObservationHistory());
   }
@@ -36,6 +55,10 @@ public final class LocalAdmission {
     }
     Verdict verdict = Verdict.KEEPS;
     if (report != null) {
+      if (reporters.add(new Reporter(report.trackId(), report.source()))
+          && (long) reporters.size() * BYTES_PER_REPORTER > capacityBytes) {
+        resetState();
+      }
       long enteredAtMillis =
           request instanceof Request.ManualEntry entry ? entry.origin().decidedAtMillis() : 0;
       Domain domain = Objects.requireNonNullElse(report.domain(), Domain.UNKNOWN);

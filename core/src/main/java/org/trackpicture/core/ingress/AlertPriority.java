@@ -7,7 +7,8 @@ import org.trackpicture.core.track.Request;
 
 /**
  * Selects the tracks whose requests precede ordinary reports on a full link, because one of them is
- * an alert. Their rate is limited, so that a flood of alerts cannot starve other sensors.
+ * an alert or a cancellation. Their rate is limited, so that a flood of alerts cannot starve other
+ * sensors.
  */
 final class AlertPriority {
   /** About a tenth of a radio's uplink. */
@@ -25,11 +26,17 @@ final class AlertPriority {
     refilledAtMillis = nowMillis;
     Set<String> trackIds = new HashSet<>();
     for (Request request : requests) {
-      if (tokenCount >= 1 && request instanceof Request.Report report && report.isAlert()) {
-        trackIds.add(report.trackId());
+      if (tokenCount >= 1 && isUrgent(request) && trackIds.add(request.trackId())) {
         tokenCount--;
       }
     }
     return trackIds;
+  }
+
+  private static boolean isUrgent(Request request) {
+    return request instanceof Request.Report report
+        ? report.isAlert()
+        : request instanceof Request.Withdrawal withdrawal
+            && withdrawal.effect() == Request.Withdrawal.Effect.CANCELLATION;
   }
 }

@@ -22,9 +22,9 @@ import org.trackpicture.core.messaging.SentAs;
 import org.trackpicture.core.wire.RecordCodec;
 
 /**
- * Sends what this post could not save to the posts that it still reaches, while it has no quorum. A
- * peer gets each id's newest entry, alerts first, within a share of both links. Nothing here enters
- * a log or the picture, and a receiver forwards nothing.
+ * Sends what this post could not save to the posts that it still reaches, while it has no quorum.
+ * With a quorum it sends only retractions. A peer gets each id's newest entry, alerts first, within
+ * a share of both links. Nothing here enters a log or the picture, and a receiver forwards nothing.
  */
 public final class UnsavedFactsExchange {
   private static final long SEND_INTERVAL_MILLIS = 100;
@@ -83,6 +83,7 @@ public final class UnsavedFactsExchange {
   private final Map<Integer, PeerQueue> queuesByPeerId = new HashMap<>();
 
   private Compressor compressor = Compressor.NONE;
+  private boolean hasQuorumContact;
 
   UnsavedFactsExchange(
       Clock clock,
@@ -114,7 +115,7 @@ public final class UnsavedFactsExchange {
       queuesByPeerId.values().forEach(queue -> queue.removeId(entry.trackId()));
     } else {
       entriesById.put(entry.trackId(), entry);
-      queuesByPeerId.values().forEach(queue -> queue.addEntry(entry));
+      queuesByPeerId.values().forEach(queue -> queueEntry(entry, queue));
     }
   }
 
@@ -123,10 +124,12 @@ public final class UnsavedFactsExchange {
         || !sendInterval.isDue(clock.getMonotonicMillis(), SEND_INTERVAL_MILLIS)) {
       return;
     }
+    if (hasQuorumContact != membership.hasQuorumContact()) {
+      hasQuorumContact = !hasQuorumContact;
+      queuesByPeerId.clear();
+    }
     List<Integer> peerIds =
-        membership.hasQuorumContact()
-            ? List.of()
-            : membership.getPeerIds().stream().filter(membership::isReachable).toList();
+        membership.getPeerIds().stream().filter(membership::isReachable).toList();
     queuesByPeerId.keySet().retainAll(peerIds);
     for (int peerId : peerIds) {
       // The link layer divides the peer's downlink if several posts of the group send that much.
@@ -144,8 +147,14 @@ public final class UnsavedFactsExchange {
 
   private PeerQueue createQueue() {
     PeerQueue queue = new PeerQueue();
-    entriesById.values().forEach(queue::addEntry);
+    entriesById.values().forEach(entry -> queueEntry(entry, queue));
     return queue;
+  }
+
+  private void queueEntry(Entry entry, PeerQueue queue) {
+    if (!hasQuorumContact || entry.replacesEarlier()) {
+      queue.addEntry(entry);
+    }
   }
 
   private void sendEntries(int peerId, PeerQueue queue, double budgetBytes) {

@@ -98,4 +98,10 @@ public sealed interface Result {
 
   /** Contact was lost after the request was sent on. Sending it again is safe. */
   record Unknown() implements Result {}
+
+  /**
+   * A removal has ended only what was unsaved, and its post submits it later. That post's API gives
+   * this result, which is never sent to another post.
+   */
+  record Local() implements Result {}
 }

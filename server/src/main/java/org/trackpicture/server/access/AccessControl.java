@@ -90,7 +90,11 @@ public final class AccessControl {
   }
 
   public boolean isRevoked(Credential credential) {
-    return revokedIds.contains(credential.id());
+    return isRevoked(credential.id());
+  }
+
+  public boolean isRevoked(String credentialId) {
+    return revokedIds.contains(credentialId);
   }
 
   public AuditLog getAuditLog() {

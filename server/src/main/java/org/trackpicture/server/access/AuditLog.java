@@ -155,7 +155,12 @@ public final class AuditLog implements AutoCloseable {
     } else if (result instanceof Result.Refused refused) {
       appendEntry(caller, remoteAddress, action, target, "refused: " + refused.detail());
     } else {
-      appendEntry(caller, remoteAddress, action, target, "unknown");
+      appendEntry(
+          caller,
+          remoteAddress,
+          action,
+          target,
+          result instanceof Result.Local ? "local" : "unknown");
     }
   }
 

@@ -136,7 +136,6 @@ public final class ApiServer implements AutoCloseable {
                 post,
                 fanOut,
                 accessControl.getAuditLog(),
-                outbox,
                 decisionClock)
             .getRoutes());
     routes.addAll(

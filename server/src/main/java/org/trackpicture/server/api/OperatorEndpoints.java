@@ -8,8 +8,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
@@ -20,32 +18,21 @@ import org.trackpicture.server.api.DatedRequestSubmitter.Operation;
 import org.trackpicture.server.api.DatedRequestSubmitter.RequestFactory;
 import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.outbox.ManualEntries;
-import org.trackpicture.server.outbox.Outbox;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.ReportFields;
 
 /** Operators' decisions: amendments, drops, merges and manually entered tracks. Each is audited. */
 final class OperatorEndpoints {
-  /** A stalled disk must not delay a drop for longer. */
-  private static final long OUTBOX_TIMEOUT_MILLIS = 500;
-
   private static final String MERGE_PATH_PREFIX = "/v1/merges/";
 
   private final Precision precision;
   private final PostHandle post;
   private final FanOut fanOut;
   private final AuditLog auditLog;
-  private final Outbox outbox;
   private final DatedRequestSubmitter submitter;
 
   OperatorEndpoints(
-      Precision precision,
-      PostHandle post,
-      FanOut fanOut,
-      AuditLog auditLog,
-      Outbox outbox,
-      DecisionClock clock) {
-    this.outbox = outbox;
+      Precision precision, PostHandle post, FanOut fanOut, AuditLog auditLog, DecisionClock clock) {
     this.precision = precision;
     this.post = post;
     this.fanOut = fanOut;
@@ -168,26 +155,13 @@ final class OperatorEndpoints {
             DatedRequestSubmitter.createOperationId(exchange, trackId + values),
             factory,
             requests ->
-                updateOutbox(requests.get(0))
-                    .thenCompose(
-                        unused ->
-                            timer.submitAuditedRequests(
-                                exchange, auditLog, action, trackId + values, requests)),
+                timer.submitAuditedRequests(exchange, auditLog, action, trackId + values, requests),
             result ->
                 auditLog.appendResult(
                     operator, exchange.getRemoteAddress(), action, trackId + values, result));
     exchange.continueWhenDone(
         fanOut.findLastAmendment(trackId),
         shown -> submitter.submitOperation(exchange, operation, timing, shown));
-  }
-
-  private CompletableFuture<?> updateOutbox(Request request) {
-    return request instanceof Request.Drop drop
-        ? outbox
-            .applyDrop(drop)
-            .orTimeout(OUTBOX_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-            .handle((unused, failure) -> failure == null)
-        : CompletableFuture.completedFuture(true);
   }
 
   /** The fixed order makes the operation id independent of the order of the body's keys. */

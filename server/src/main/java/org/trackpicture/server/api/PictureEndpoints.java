@@ -266,7 +266,11 @@ final class PictureEndpoints {
       setShardsHeader(exchange, WITHHELD_HEADER, AlarmMonitor.getWithheldShards(status));
     }
     return new SubscriptionRequest(
-        filter, mode, unconfirmed, mode != Mode.SNAPSHOT && parameters.getBoolean("local", false));
+        filter,
+        mode,
+        unconfirmed,
+        mode != Mode.SNAPSHOT && parameters.getBoolean("local", false),
+        mode != Mode.SNAPSHOT && !unconfirmed && parameters.getBoolean(ALLOW_STALE, false));
   }
 
   private void openSubscription(

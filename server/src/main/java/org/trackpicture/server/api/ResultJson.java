@@ -22,6 +22,7 @@ final class ResultJson {
   private static final byte[] SUPERSEDED = encodeText(",\"status\":\"superseded\"");
   private static final byte[] REFUSED = encodeText(",\"status\":\"refused\",\"reason\":");
   private static final byte[] UNKNOWN = encodeText(",\"status\":\"unknown\"");
+  private static final byte[] LOCAL = encodeText(",\"status\":\"local\"");
   private static final byte[] SAVED_AT = encodeText(",\"saved_at\":");
   private static final byte[] POSITION_NOT_APPLIED = encodeText(",\"position_applied\":false");
   private static final byte[] DECIDED_AT = encodeText(",\"decided_at\":");
@@ -66,7 +67,7 @@ final class ResultJson {
       output.putBytes(REFUSED).putJsonString(ReportFields.getPublicName(refused.reason()));
       output.putBytes(DETAIL).putJsonString(refused.detail());
     } else {
-      output.putBytes(UNKNOWN);
+      output.putBytes(result instanceof Result.Local ? LOCAL : UNKNOWN);
     }
     TrackDetailsJson.writeText(TrackDetailsJson.MERGED_INTO, result.primaryId(), output);
   }

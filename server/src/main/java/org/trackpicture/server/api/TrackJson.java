@@ -41,7 +41,6 @@ final class TrackJson {
   private static final byte[][] AFFILIATIONS = encodeMembers("affiliation", Affiliation.values());
   private static final byte[] UNSAVED_SINCE = encodeText(",\"unsaved_since\":");
   private static final byte[] KNOWN = encodeText(",\"known\":true");
-  private static final byte[] DETACHED = encodeText(",\"detached\":true");
   private static final byte[] FEATURE_START = encodeText("{\"type\":\"Feature\",\"id\":");
   private static final byte[] GEOMETRY_START =
       encodeText(",\"geometry\":{\"type\":\"Point\",\"coordinates\":[");
@@ -78,9 +77,6 @@ final class TrackJson {
     output.putBytes(UNSAVED_SINCE).putInteger(contact.unsavedSinceMillis());
     if (contact.isKnown()) {
       output.putBytes(KNOWN);
-    }
-    if (contact.isDetached()) {
-      output.putBytes(DETACHED);
     }
   }
 

@@ -8,7 +8,10 @@ import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.PackedCodec;
 
-/** Keeps the entries of the post's {@link UnsavedFactsExchange} equal to its own unsaved facts. */
+/**
+ * Keeps the entries of the post's {@link UnsavedFactsExchange} equal to its own unsaved facts. A
+ * connected post shares only its retractions, which a peer can have missed.
+ */
 final class ContactSharing {
   private final UnsavedTable table;
   private final Set<String> changedIds = new HashSet<>();
@@ -18,13 +21,12 @@ final class ContactSharing {
     this.table = table;
   }
 
-  void onChange(String trackId) {
-    if (isSharing) {
-      changedIds.add(trackId);
+  void onChange(UnsavedFacts unsaved) {
+    if (isSharing || unsaved.hasRetraction()) {
+      changedIds.add(unsaved.trackId());
     }
   }
 
-  /** A connected post, for which {@code sharesFacts} is false, has no entry and encodes nothing. */
   List<UnsavedFactsExchange.Entry> takeChanges(boolean sharesFacts) {
     if (sharesFacts != isSharing) {
       isSharing = sharesFacts;
@@ -37,8 +39,14 @@ final class ContactSharing {
 
   private UnsavedFactsExchange.Entry createEntry(String trackId) {
     UnsavedFacts unsaved = table.findFacts(trackId);
-    TrackFacts own = unsaved == null ? null : unsaved.factsBySenderId().get(UnsavedFacts.THIS_POST);
-    if (!isSharing || unsaved == null || own == null) {
+    TrackFacts own =
+        unsaved == null
+            ? TrackFacts.NONE
+            : unsaved
+                .getFacts(UnsavedFacts.THIS_POST)
+                .joinFacts(unsaved.getFacts(UnsavedFacts.MANUAL_ENTRIES));
+    if (unsaved == null
+        || (!unsaved.hasRetraction() && (!isSharing || own.equals(TrackFacts.NONE)))) {
       return new UnsavedFactsExchange.Entry(trackId, false, new byte[0], false);
     }
     ByteWriter writer = new ByteWriter();

@@ -1,11 +1,8 @@
 package org.trackpicture.server.fanout;
 
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.BitSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
@@ -13,38 +10,58 @@ import org.trackpicture.core.track.TrackState;
 /** One subscriber's position in the local layer. Only the fan-out thread uses it. */
 final class ContactStream {
   private final LocalContacts contacts;
+  private final ContactChanges changes;
   private final StreamEncoder encoder;
-  private final Set<String> shownIds = new HashSet<>();
+  private final Predicate<String> isCoveredElsewhere;
+  private final BitSet shownSlots = new BitSet();
+  private final BitSet dirtySlots = new BitSet();
 
-  /** The ids of current or shown contacts, so the layer's capacity bounds it. */
-  private final Set<String> dirtyIds = new LinkedHashSet<>();
+  /** The dirty slots that must be sent before the subscriber has every contact, or null. */
+  private @Nullable BitSet unsyncedSlots;
 
-  /** The dirty ids that must be sent before the subscriber has every contact, or -1. */
-  private int unsyncedCount = -1;
+  /** Slots are sent in rotation, so a frequent one starves no other. */
+  private int nextSlot;
 
-  ContactStream(LocalContacts contacts, StreamEncoder encoder) {
+  /**
+   * @param isCoveredElsewhere whether the saved state of an id is in a picture that the subscriber
+   *     does not get. It then keeps the id's last contact.
+   */
+  ContactStream(
+      LocalContacts contacts, StreamEncoder encoder, Predicate<String> isCoveredElsewhere) {
     this.contacts = contacts;
+    changes = contacts.getChanges();
     this.encoder = encoder;
+    this.isCoveredElsewhere = isCoveredElsewhere;
   }
 
   /** Sends every contact again, as for a new filter. */
   void startScan() {
-    dirtyIds.addAll(shownIds);
-    contacts.getContacts().forEach(contact -> dirtyIds.add(contact.state().id()));
-    unsyncedCount = dirtyIds.size();
+    dirtySlots.or(shownSlots);
+    dirtySlots.or(changes.getLiveSlots());
+    unsyncedSlots = (BitSet) dirtySlots.clone();
   }
 
-  void markDirty(List<String> trackIds) {
-    for (String trackId : trackIds) {
-      if (shownIds.contains(trackId) || contacts.findContact(trackId) != null) {
-        dirtyIds.add(trackId);
-      }
-    }
+  /** Marks the changed contacts that the subscriber shows. */
+  void markShownContacts() {
+    BitSet slots = (BitSet) shownSlots.clone();
+    slots.and(changes.getChangedSlots());
+    dirtySlots.or(slots);
+  }
+
+  void markMatches(StepBatch batch, TrackFilter filter) {
+    batch.forEachMatch(
+        filter, (index, savedMatches, matches) -> dirtySlots.set(batch.getStep(index).slot()));
+  }
+
+  /** Clears those of {@code slots} that the subscriber still needs. */
+  void retainSlots(BitSet slots) {
+    slots.andNot(shownSlots);
+    slots.andNot(dirtySlots);
   }
 
   /**
-   * Encodes dirty contacts until {@code output} has {@code maxLength} bytes, and returns whether
-   * more remain.
+   * Encodes dirty contacts, those with alerts first, until {@code output} has {@code maxLength}
+   * bytes, and returns whether more remain.
    *
    * @param savedTrackSender brings the subscriber to an id's saved state, and returns that if the
    *     subscriber shows it
@@ -55,25 +72,38 @@ final class ContactStream {
       int maxLength,
       EncodingContext context,
       OutputBuffer output) {
-    Iterator<String> iterator = dirtyIds.iterator();
-    while (iterator.hasNext() && unsyncedCount != 0 && output.getLength() < maxLength) {
-      String trackId = iterator.next();
-      iterator.remove();
-      unsyncedCount -= unsyncedCount > 0 ? 1 : 0;
+    BitSet dirtyAlertSlots = (BitSet) dirtySlots.clone();
+    dirtyAlertSlots.and(changes.getAlertSlots());
+    while (!dirtySlots.isEmpty() && output.getLength() < maxLength) {
+      int slot = selectSlot(dirtyAlertSlots.isEmpty() ? dirtySlots : dirtyAlertSlots);
+      dirtyAlertSlots.clear(slot);
+      dirtySlots.clear(slot);
+      if (unsyncedSlots != null) {
+        unsyncedSlots.clear(slot);
+      }
+      String trackId = changes.getTrackId(slot);
       TrackState saved = savedTrackSender.apply(trackId);
       LocalContact contact = contacts.findContact(trackId);
       // A contact that leaves the filter must not uncover the older position of its saved track.
       if (contact != null && (saved != null || filter.matches(contact.state()))) {
-        shownIds.add(trackId);
+        shownSlots.set(slot);
         encoder.encodeContact(contact, saved, context, output);
-      } else if (shownIds.remove(trackId)) {
+      } else if (shownSlots.get(slot) && (contact != null || !isCoveredElsewhere.test(trackId))) {
+        shownSlots.clear(slot);
         encoder.encodeContactEnd(trackId, saved, context, output);
       }
     }
-    if (unsyncedCount == 0) {
-      unsyncedCount = -1;
+    if (unsyncedSlots != null && unsyncedSlots.isEmpty()) {
+      unsyncedSlots = null;
       encoder.encodeContactsSynced(context, output);
     }
-    return !dirtyIds.isEmpty();
+    return !dirtySlots.isEmpty();
+  }
+
+  private int selectSlot(BitSet slots) {
+    int slot = slots.nextSetBit(nextSlot);
+    slot = slot >= 0 ? slot : slots.nextSetBit(0);
+    nextSlot = slot + 1;
+    return slot;
   }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -36,9 +37,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private static final int RING_CAPACITY = 1 << 16;
   private static final long LOOKUP_TIMEOUT_MILLIS = 3_000;
 
-  /** A contact takes up to 4 KiB with its subscribers, so the layer gets a quarter of the heap. */
-  private static final int HEAP_BYTES_PER_CONTACT = 16 * 1024;
-
+  private static final int CONTACT_HEAP_DIVISOR = 12;
   private static final int MAX_CONTACT_COUNT = 100_000;
 
   /** Subscribers and peers get a contact's newest state at this interval. */
@@ -97,15 +96,17 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private long stepCount;
 
   public FanOut(ClusterSettings settings) {
-    this(
-        settings,
-        (int)
-            Math.min(MAX_CONTACT_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONTACT));
+    this(settings, MAX_CONTACT_COUNT);
   }
 
   FanOut(ClusterSettings settings, int contactCapacity) {
     this.settings = settings;
-    localContacts = new LocalContacts(settings, contactCapacity, this::findSavedState);
+    localContacts =
+        new LocalContacts(
+            settings,
+            contactCapacity,
+            Runtime.getRuntime().maxMemory() / CONTACT_HEAP_DIVISOR,
+            this::findSavedState);
   }
 
   public void setRecorder(PictureRecorder newRecorder) {
@@ -151,6 +152,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
     tracks.forEach(track -> picture.applyState(track, 0));
     storedPicture = picture;
     withheldPicture = picture;
+    submitTask(localContacts::markAllChanged);
   }
 
   /**
@@ -160,11 +162,21 @@ public final class FanOut implements PictureListener, AutoCloseable {
   public Subscription openSubscription(
       SubscriptionRequest request, StreamEncoder encoder, StreamSink sink) {
     Picture picture = request.unconfirmed() ? storedPicture : livePicture;
+    ContactStream contactStream =
+        request.includesContacts()
+            ? new ContactStream(
+                localContacts,
+                encoder,
+                trackId -> request.unconfirmed() && findState(livePicture, trackId) != null)
+            : null;
     Subscription subscription =
         new Subscription(
-            request, picture, localContacts, encoder, sink, unsentByteCount, this::wakeThread);
+            request, picture, contactStream, encoder, sink, unsentByteCount, this::wakeThread);
     submitTask(
         () -> {
+          if (request.includesStoredTracks() && withheldPicture.getSlotCount() > 0) {
+            subscription.setStoredPicture(withheldPicture);
+          }
           subscription.startScan();
           subscriptions.add(subscription);
           subscriptionsChanged = true;
@@ -241,9 +253,18 @@ public final class FanOut implements PictureListener, AutoCloseable {
     wakeThread();
   }
 
+  /** The stored picture can list an alias that the live one has separated from that track. */
   private @Nullable TrackState findSavedState(String trackId) {
-    TrackState state = livePicture.findState(livePicture.resolveId(trackId));
-    return state == null ? storedPicture.findState(storedPicture.resolveId(trackId)) : state;
+    TrackState state = findState(livePicture, trackId);
+    if (state != null) {
+      return state;
+    }
+    TrackState stored = findState(withheldPicture, trackId);
+    return stored == null || findState(livePicture, stored.id()) != null ? null : stored;
+  }
+
+  private static @Nullable TrackState findState(Picture picture, String trackId) {
+    return picture.findState(picture.resolveId(trackId));
   }
 
   private void submitTask(Runnable task) {
@@ -274,7 +295,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
         long previousStepCount = stepCount;
         sendLiveSteps(context);
         isIdle = stepCount == previousStepCount;
-        updateContacts(context);
+        localContacts.updateContacts(context);
         dueTasks.forEach(Runnable::run);
         updateSubscriptions(post);
         context = createContext(context.status(), context.nowMillis());
@@ -336,7 +357,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
         }
         batch.addStep(step, livePicture.getCategories(step.slot()));
         markedTracks.applyStep(step);
-        localContacts.onSavedTrack(track);
+        localContacts.onSavedTrack(track, step.previous() == null ? stored : step.previous());
       }
     }
     drainedTracks.clear();
@@ -348,14 +369,32 @@ public final class FanOut implements PictureListener, AutoCloseable {
     batch.clear();
   }
 
-  private void updateContacts(EncodingContext context) {
-    List<String> trackIds = localContacts.updateContacts(context);
-    if (!trackIds.isEmpty()) {
-      serveAll(subscriptions, subscription -> subscription.markContactsDirty(trackIds));
+  private void markChangedContacts() {
+    ContactChanges changes = localContacts.getChanges();
+    if (changes.getChangedSlots().isEmpty()) {
+      return;
+    }
+    if (subscriptions.stream().anyMatch(subscription -> subscription.getContactStream() != null)) {
+      forEachContactStream((stream, filter) -> stream.markShownContacts());
+      changes.forEachBatch(
+          localContacts,
+          this::findSavedState,
+          steps -> forEachContactStream((stream, filter) -> stream.markMatches(steps, filter)));
+    }
+    changes.getChangedSlots().clear();
+  }
+
+  private void forEachContactStream(BiConsumer<ContactStream, TrackFilter> action) {
+    for (Subscription subscription : subscriptions) {
+      ContactStream stream = subscription.getContactStream();
+      if (stream != null) {
+        action.accept(stream, subscription.getRequest().filter());
+      }
     }
   }
 
   private void sendContacts(PostHandle post, EncodingContext context) {
+    markChangedContacts();
     serveAll(
         subscriptions,
         subscription -> subscription.sendContacts(getContext(subscription, context), output));
@@ -400,10 +439,6 @@ public final class FanOut implements PictureListener, AutoCloseable {
     if (caughtUp && storedPicture.getSlotCount() > 0) {
       storedPicture = new Picture();
     }
-    if (caughtUp
-        && context.status().picture().shards().stream().noneMatch(PictureStatus.Shard::withheld)) {
-      withheldPicture = storedPicture;
-    }
     List<Subscription> streams =
         subscriptions.stream()
             .filter(subscription -> subscription.getRequest().mode() != Mode.SNAPSHOT)
@@ -411,13 +446,24 @@ public final class FanOut implements PictureListener, AutoCloseable {
     serveAll(
         streams,
         stream -> {
-          if (caughtUp && stream.getRequest().unconfirmed()) {
+          if ((caughtUp && stream.getRequest().unconfirmed())
+              || stream.showsOutdatedStoredTracks(context.status())) {
             stream.finishStream(false);
           } else {
             stream.sendStatus(getContext(stream, context), output);
           }
         });
+    if (caughtUp
+        && withheldPicture.getSlotCount() > 0
+        && context.status().picture().shards().stream().noneMatch(PictureStatus.Shard::withheld)) {
+      withheldPicture = storedPicture;
+      subscriptions.forEach(subscription -> subscription.setStoredPicture(null));
+      localContacts.markAllChanged();
+    }
     localContacts.checkTimes(context);
+    localContacts
+        .getChanges()
+        .freeSlots(slots -> forEachContactStream((stream, filter) -> stream.retainSlots(slots)));
     livePicture.collectTombstones(
         nowNanos,
         slot ->

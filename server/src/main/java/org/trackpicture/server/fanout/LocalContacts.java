@@ -1,7 +1,7 @@
 package org.trackpicture.server.fanout;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -9,19 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.LocalAdmission;
-import org.trackpicture.core.facts.MergeState;
-import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.TrackFacts;
@@ -35,7 +30,7 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.PackedCodec;
-import org.trackpicture.server.metrics.AlarmMonitor;
+import org.trackpicture.server.fanout.ContactInputs.Priority;
 import org.trackpicture.server.post.Refusals;
 import org.trackpicture.server.task.TaskErrors;
 
@@ -45,46 +40,66 @@ import org.trackpicture.server.task.TaskErrors;
  * thread.
  */
 public final class LocalContacts {
-  private static final int QUEUE_CAPACITY = 200_000;
-
   /** About 250 reports a second, at the cycle of a post that lacks processor time. */
   private static final int SHEDDING_QUEUE_CAPACITY = 50;
 
   /** Bounds the delay that a flood of unsaved requests adds to the saved streams. */
-  private static final int MAX_CHANGES_PER_CYCLE = 5_000;
+  private static final int MAX_INPUTS_PER_CYCLE = 10_000;
 
-  private static final long ADMISSION_LIFETIME_MILLIS = TimeUnit.MINUTES.toMillis(10);
+  private static final int BYTES_PER_INPUT = 200;
+
+  /** The inputs can take this fraction of the table's capacity besides. */
+  private static final int INPUT_CAPACITY_DIVISOR = 4;
 
   private final ClusterSettings settings;
-  private final int capacity;
   private final Function<String, @Nullable TrackState> savedStateFinder;
-  private final BlockingQueue<Consumer<EncodingContext>> inputs =
-      new LinkedBlockingQueue<>(QUEUE_CAPACITY);
-  private final UnsavedTable table = new UnsavedTable();
-  private final ContactSharing sharing = new ContactSharing(table);
+  private final ContactInputs inputs;
+  private final UnsavedTable table;
+  private final ContactSharing sharing;
+  private final LocalAdmission admission;
+  private final ContactChanges changes = new ContactChanges();
   private final Map<String, LocalContact> contactsById = new ConcurrentHashMap<>();
   private final Set<String> changedIds = new LinkedHashSet<>();
   private final AtomicLong evictedCount = new AtomicLong();
   private final AtomicLong knownCount = new AtomicLong();
-  private final long[] currentSinceMillisByShard;
-  private LocalAdmission admission;
-  private long admissionCreatedAtMillis;
 
+  /**
+   * @param savedStateFinder returns the saved state of an id, or of the track that lists it as an
+   *     alias
+   */
   LocalContacts(
       ClusterSettings settings,
-      int capacity,
+      int maxCount,
+      long capacityBytes,
       Function<String, @Nullable TrackState> savedStateFinder) {
     this.settings = settings;
-    this.capacity = capacity;
     this.savedStateFinder = savedStateFinder;
-    admission = new LocalAdmission(settings);
-    currentSinceMillisByShard = new long[settings.getShardCount()];
-    Arrays.fill(currentSinceMillisByShard, Long.MAX_VALUE);
+    inputs = new ContactInputs(capacityBytes / INPUT_CAPACITY_DIVISOR);
+    table = new UnsavedTable(maxCount, capacityBytes);
+    sharing = new ContactSharing(table);
+    admission = new LocalAdmission(settings, capacityBytes / INPUT_CAPACITY_DIVISOR);
+  }
+
+  /** Restores the contacts that {@code directory} has, and keeps them there until the close. */
+  public AutoCloseable openFile(Path directory) {
+    ContactFile file = new ContactFile(directory);
+    List<UnsavedFacts> stored = file.readFacts(settings);
+    inputs.addInput(
+        Priority.REQUIRED,
+        0,
+        context ->
+            stored.stream()
+                // The removal that has ended an older contact can be forgotten by now.
+                .filter(
+                    facts ->
+                        context.nowMillis() - facts.changedAtMillis() < settings.expiryMillis())
+                .forEach(facts -> putFacts(facts, true)));
+    return file.startWriting(table);
   }
 
   /**
-   * Queues the {@code requests} that {@code results} shows as possibly unsaved, and every removal.
-   * The owner does not know a contact, so its answer to a removal says nothing about one.
+   * Queues the reports that {@code results} shows as possibly unsaved, and the removals that take
+   * effect. An owner does not know a contact, so it saves a removal that can also concern one.
    */
   public void addResults(List<Request> requests, List<Result> results) {
     addResults(requests, results, false);
@@ -95,41 +110,84 @@ public final class LocalContacts {
     for (int index = 0; index < results.size(); index++) {
       Request request = requests.get(index);
       Result result = results.get(index);
-      boolean isReport =
-          request instanceof Request.Report
-              || request instanceof Request.ManualEntry
-              || request instanceof Request.Naming;
-      if (request instanceof Request.Drop
-          || request instanceof Request.Withdrawal
-          || (isReport && Refusals.needsRetry(result))) {
-        if (isShedding && isOrdinaryReport(request) && inputs.size() >= SHEDDING_QUEUE_CAPACITY) {
+      boolean isRemoval = request instanceof Request.Drop || request instanceof Request.Withdrawal;
+      if (Refusals.needsRetry(result)
+          ? isShownUnsaved(request)
+          : isRemoval && !(result instanceof Result.Refused) && hasUnsavedFacts()) {
+        if (isShedding
+            && isOrdinaryReport(request)
+            && inputs.getSize() >= SHEDDING_QUEUE_CAPACITY) {
           evictedCount.incrementAndGet();
         } else {
-          queueInput(context -> applyRequest(request, result, context));
+          queueRequest(request, result);
         }
       }
     }
   }
 
-  /** Queues what another post has admitted and could not save. */
-  public void addSharedFacts(int senderId, List<UnsavedFactsExchange.Entry> entries) {
-    entries.forEach(entry -> queueInput(context -> applySharedFacts(senderId, entry, context)));
+  /** Queues requests that the post has stored, and will submit. */
+  public void addAcceptedRequests(List<Request> requests) {
+    requests.forEach(request -> queueRequest(request, new Result.Unknown()));
   }
 
-  /** Replaces the manual entries that the contact of {@code trackId} shows. */
+  /** Queues what another post has admitted and could not save. */
+  public void addSharedFacts(int senderId, List<UnsavedFactsExchange.Entry> entries) {
+    for (UnsavedFactsExchange.Entry entry : entries) {
+      inputs.addInput(
+          entry.isUrgent() || entry.replacesEarlier() ? Priority.URGENT : Priority.ORDINARY,
+          BYTES_PER_INPUT + entry.facts().length,
+          context -> applySharedFacts(senderId, entry, context));
+    }
+  }
+
+  /** Replaces this post's manual entries of {@code trackId}. */
   public void replaceEntries(String trackId, List<Request> entries) {
-    queueInput(
+    inputs.addInput(
+        Priority.REQUIRED,
+        0,
         context -> {
-          changeFacts(trackId, held -> held.retractManualFacts(context), context);
-          sharing.onChange(trackId);
+          putFacts(
+              getFacts(trackId, context)
+                  .replaceFacts(UnsavedFacts.MANUAL_ENTRIES, TrackFacts.NONE, context)
+                  .withRetraction(context),
+              true);
           entries.forEach(entry -> applyRequest(entry, new Result.Unknown(), context));
         });
   }
 
-  /** Returns whether an operator has dropped the contact of {@code pending} since. */
-  public boolean isDropped(String trackId, TrackFacts pending) {
+  /**
+   * Applies {@code removal} if it changes a contact without a saved track, or ends only unsaved
+   * alerts. Completes on the fan-out thread with whether it did, or had done so before.
+   */
+  public CompletableFuture<Boolean> tryRemoval(Request removal) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    inputs.addInput(
+        Priority.REQUIRED,
+        0,
+        context -> {
+          boolean isApplied = applyRemoval(removal, context);
+          refreshContacts(context);
+          result.complete(isApplied);
+        });
+    return result;
+  }
+
+  public boolean hasUnsavedFacts() {
+    return !table.getAllFacts().isEmpty() || inputs.getSize() > 0;
+  }
+
+  public boolean hasUnsavedDrop(String trackId) {
     UnsavedFacts unsaved = table.findFacts(trackId);
-    return unsaved != null && unsaved.dropsFacts(pending, settings);
+    return unsaved != null && !unsaved.facts().drops().isEmpty();
+  }
+
+  /** Returns whether a drop of its contact, here or at a peer, has ended the report or the name. */
+  public boolean isDropped(Request request) {
+    UnsavedFacts unsaved = table.findFacts(request.trackId());
+    return unsaved != null
+        && !unsaved.facts().drops().isEmpty()
+        && !(request instanceof Request.Drop || request instanceof Request.Withdrawal)
+        && unsaved.dropsFacts(RequestFacts.createFacts(request, settings), settings);
   }
 
   public Collection<LocalContact> getContacts() {
@@ -152,75 +210,42 @@ public final class LocalContacts {
 
   /** Returns how many contacts and queued requests were discarded for lack of capacity. */
   public long getEvictedCount() {
-    return evictedCount.get();
+    return evictedCount.get() + inputs.getDiscardedCount();
   }
 
-  void onSavedTrack(TrackState track) {
+  ContactChanges getChanges() {
+    return changes;
+  }
+
+  /** {@code previous} can have had other aliases than {@code track}. */
+  void onSavedTrack(TrackState track, @Nullable TrackState previous) {
     if (table.getAllFacts().isEmpty()) {
       return;
     }
-    long enteredAtMillis = track.attributes().lineage().enteredAtMillis();
-    for (MergeState merge : track.attributes().getMerges()) {
-      if (enteredAtMillis != 0 && merge.aliasId().isEmpty() && !merge.isActive()) {
-        queueInput(context -> retractEntry(merge.primaryId(), enteredAtMillis, context));
-      }
-    }
-    if (table.findFacts(track.id()) != null) {
+    if (table.findFacts(track.id()) != null || findContact(track.id()) != null) {
       changedIds.add(track.id());
-      for (MergeState merge : track.attributes().getMerges()) {
-        String aliasId = merge.aliasId();
-        if (!aliasId.isEmpty()
-            && !merge.isActive()
-            && !track.attributes().getMergedIds().contains(aliasId)) {
-          queueInput(context -> returnAliasFacts(track.id(), aliasId, context));
-        }
+    }
+    markAliases(track);
+    if (previous != null) {
+      markAliases(previous);
+    }
+  }
+
+  /** Computes every contact again, because the saved picture has been replaced. */
+  void markAllChanged() {
+    table.getAllFacts().forEach(unsaved -> changedIds.add(unsaved.trackId()));
+    changedIds.addAll(contactsById.keySet());
+  }
+
+  /** Applies the queued inputs, and records the contacts that change in {@link #getChanges}. */
+  void updateContacts(EncodingContext context) {
+    for (int count = Math.min(inputs.getSize(), MAX_INPUTS_PER_CYCLE); count > 0; count--) {
+      Consumer<EncodingContext> input = inputs.pollInput();
+      if (input != null) {
+        TaskErrors.runTask(() -> input.accept(context));
       }
     }
-  }
-
-  /** A manual entry for an alias was shown at its primary, but is saved after their separation. */
-  private void retractEntry(String primaryId, long enteredAtMillis, EncodingContext context) {
-    UnsavedFacts unsaved = table.findFacts(primaryId);
-    Position position = unsaved == null ? null : unsaved.facts().position();
-    if (position != null && position.enteredAtMillis() == enteredAtMillis) {
-      changeFacts(primaryId, held -> held.retractManualFacts(context), context);
-      sharing.onChange(primaryId);
-    }
-  }
-
-  /** Only the saved track of a separated alias can cover the facts that were stated for it. */
-  private void returnAliasFacts(String primaryId, String aliasId, EncodingContext context) {
-    UnsavedFacts unsaved = table.findFacts(primaryId);
-    if (unsaved == null) {
-      return;
-    }
-    unsaved
-        .factsBySenderId()
-        .forEach(
-            (senderId, facts) -> {
-              TrackFacts moved =
-                  MergedFacts.moveFacts(
-                      MergedFacts.selectFacts(facts, aliasId::equals), primaryId, aliasId);
-              TrackFacts kept = MergedFacts.selectFacts(facts, id -> !id.equals(aliasId));
-              changeFacts(aliasId, held -> held.addFacts(senderId, moved, context), context);
-              changeFacts(primaryId, held -> held.replaceFacts(senderId, kept, context), context);
-            });
-  }
-
-  /** Applies the queued inputs, and returns the ids whose contacts have changed or ended. */
-  List<String> updateContacts(EncodingContext context) {
-    int maxChangedCount = changedIds.size() + MAX_CHANGES_PER_CYCLE;
-    for (int count = inputs.size(); count > 0 && changedIds.size() < maxChangedCount; count--) {
-      TaskErrors.runTask(() -> inputs.remove().accept(context));
-    }
-    List<String> updatedIds = new ArrayList<>();
-    for (String trackId : changedIds) {
-      if (refreshContact(trackId, context)) {
-        updatedIds.add(trackId);
-      }
-    }
-    changedIds.clear();
-    return updatedIds;
+    refreshContacts(context);
   }
 
   /** Returns the changes of what this post shares with its peers. */
@@ -230,92 +255,152 @@ public final class LocalContacts {
 
   /** Finds the contacts that the passing of time changes. It runs once a second. */
   void checkTimes(EncodingContext context) {
-    PostStatus status = context.status();
-    for (int shard = 0; shard < currentSinceMillisByShard.length; shard++) {
-      boolean isCurrent =
-          status.state() == PostStatus.State.CONNECTED
-              && status.shards().get(shard).ownerAlive()
-              && status.picture().shards().get(shard).lagMillis() <= AlarmMonitor.MAX_LAG_MILLIS;
-      currentSinceMillisByShard[shard] =
-          isCurrent
-              ? Math.min(currentSinceMillisByShard[shard], context.nowMillis())
-              : Long.MAX_VALUE;
-    }
+    contactsById.forEach(
+        (trackId, contact) -> {
+          if (ContactView.needsRefresh(contact, context)) {
+            changedIds.add(trackId);
+          }
+        });
     for (UnsavedFacts unsaved : table.getAllFacts()) {
-      String trackId = unsaved.trackId();
-      if (unsaved.needsRefresh(
-          contactsById.get(trackId), getCurrentSinceMillis(trackId), context)) {
-        changedIds.add(trackId);
+      if (unsaved.facts().position() == null
+          && !contactsById.containsKey(unsaved.trackId())
+          && !unsaved.holdsRemoval(context)) {
+        changedIds.add(unsaved.trackId());
       }
     }
-    if (Math.abs(context.nowMillis() - admissionCreatedAtMillis) > ADMISSION_LIFETIME_MILLIS) {
-      admission = new LocalAdmission(settings);
-      admissionCreatedAtMillis = context.nowMillis();
+  }
+
+  int getShard(String trackId) {
+    return settings.shardMap().getShard(trackId);
+  }
+
+  private void markAliases(TrackState track) {
+    for (String aliasId : track.attributes().getMergedIds()) {
+      if (table.findFacts(aliasId) != null) {
+        changedIds.add(aliasId);
+        changedIds.add(track.id());
+      }
     }
   }
 
-  private void queueInput(Consumer<EncodingContext> input) {
-    if (!inputs.offer(input)) {
-      evictedCount.incrementAndGet();
-    }
-  }
-
-  private void applyRequest(Request submitted, Result result, EncodingContext context) {
-    TrackState saved = savedStateFinder.apply(submitted.trackId());
-    Request request = saved == null ? submitted : AliasRequests.moveRequest(submitted, saved.id());
-    UnsavedFacts held = table.findFacts(request.trackId());
-    if (held == null
-        ? !startsContact(request, result, saved, context)
-        : !changesContact(request, saved)) {
-      return;
-    }
-    TrackFacts shownFacts =
-        held != null
-            ? held.joinSavedFacts(saved, context)
-            : saved == null ? TrackFacts.NONE : TrackFacts.deriveFacts(saved, settings);
-    TrackState shown =
-        held == null ? saved : TrackVersions.createState(request.trackId(), shownFacts, settings);
-    TrackFacts admitted =
-        admission.admitRequest(
-            request instanceof Request.Drop drop && shown != null
-                ? drop.addShownAlerts(shown.attributes().alerts())
-                : request,
-            shown,
-            shownFacts,
-            getAdmissionMillis(request, context));
-    if (admitted != null) {
-      addOwnFacts(request.trackId(), admitted, context);
-    }
-  }
-
-  /** A connected post that sheds load must not spend on a position what refusing it has saved. */
-  private static boolean startsContact(
-      Request request, Result result, @Nullable TrackState saved, EncodingContext context) {
-    if (!(result instanceof Result.Refused refused)) {
-      return result instanceof Result.Unknown && changesContact(request, saved);
-    }
-    boolean isShed =
-        refused.reason() == RefusalReason.OVERLOADED
-            && context.status().state() == PostStatus.State.CONNECTED
-            && isOrdinaryReport(request);
-    return !(isShed && UnsavedFacts.isLive(saved)) && changesContact(request, saved);
+  /** Only a feed repeats a removal that has failed. */
+  private static boolean isShownUnsaved(Request request) {
+    return request instanceof Request.Report
+        || request instanceof Request.ManualEntry
+        || request instanceof Request.Naming
+        || (request instanceof Request.Withdrawal withdrawal && withdrawal.receipt().isFromFeed());
   }
 
   private static boolean isOrdinaryReport(Request request) {
     return request instanceof Request.Report report && !report.isAlert();
   }
 
-  /** The drop of a saved track has an effect only once it is saved. */
-  private static boolean changesContact(Request request, @Nullable TrackState saved) {
-    boolean drops =
-        request instanceof Request.Drop
-            || (request instanceof Request.Withdrawal withdrawal && withdrawal.drops());
-    return !(drops && UnsavedFacts.isLive(saved));
+  private void queueRequest(Request request, Result result) {
+    inputs.addInput(
+        isOrdinaryReport(request) || request instanceof Request.Naming
+            ? Priority.ORDINARY
+            : Priority.URGENT,
+        BYTES_PER_INPUT
+            + (request instanceof Request.Report report
+                ? 2 * report.quality().cotDetail().length()
+                : 0),
+        context -> applyRequest(request, result, context));
   }
 
-  /** A post that knows only a lower bound of cluster time cannot call a request early. */
+  private void applyRequest(Request request, Result result, EncodingContext context) {
+    ContactView view = createView(request.trackId());
+    if (view.members().isEmpty() && !startsContact(request, result, view, context)) {
+      return;
+    }
+    UnsavedFacts changed = admitRequest(request, view, context);
+    if (changed != null) {
+      putFacts(changed, true);
+    }
+  }
+
+  /** A connected post that sheds load must not spend on a position what refusing it has saved. */
+  private static boolean startsContact(
+      Request request, Result result, ContactView view, EncodingContext context) {
+    if (!(result instanceof Result.Refused refused)) {
+      return result instanceof Result.Unknown;
+    }
+    return !(refused.reason() == RefusalReason.OVERLOADED
+        && context.status().state() == PostStatus.State.CONNECTED
+        && isOrdinaryReport(request)
+        && view.isKnown());
+  }
+
+  private boolean applyRemoval(Request removal, EncodingContext context) {
+    ContactView view = createView(removal.trackId());
+    TrackFacts own = getFacts(removal.trackId(), context).getFacts(UnsavedFacts.THIS_POST);
+    if (!view.isKnown() && own.joinFacts(RequestFacts.createFacts(removal, settings)).equals(own)) {
+      return true;
+    }
+    LocalContact before = view.computeContact(context);
+    UnsavedFacts changed = before == null ? null : admitRequest(removal, view, context);
+    if (before == null || changed == null) {
+      return false;
+    }
+    LocalContact after = view.withMember(changed).computeContact(context);
+    if (after != null
+        && (view.isKnown()
+            ? after.unsavedAlerts().equals(before.unsavedAlerts())
+            : after.state().attributes().view().equals(before.state().attributes().view()))) {
+      return false;
+    }
+    putFacts(changed.withRetraction(context), true);
+    return true;
+  }
+
+  /** Returns the facts of an id with what an owner would add for {@code stated}, or else null. */
+  private @Nullable UnsavedFacts admitRequest(
+      Request stated, ContactView view, EncodingContext context) {
+    boolean drops =
+        stated instanceof Request.Drop
+            || (stated instanceof Request.Withdrawal withdrawal && withdrawal.drops());
+    if (drops && view.isKnown()) {
+      // The drop of a saved track has an effect only once it is saved.
+      return null;
+    }
+    Request request = AliasRequests.moveRequest(stated, view.trackId());
+    TrackFacts shownFacts = view.joinSavedFacts(context);
+    TrackState shown =
+        view.members().isEmpty()
+            ? view.saved()
+            : TrackVersions.createState(view.trackId(), shownFacts, settings);
+    TrackFacts admitted =
+        admission.admitRequest(request, shown, shownFacts, getAdmissionMillis(request, context));
+    if (admitted == null) {
+      return null;
+    }
+    // An operator's drop is of the whole merged track.
+    String trackId = stated instanceof Request.Drop ? view.trackId() : stated.trackId();
+    UnsavedFacts held = getFacts(trackId, context);
+    UnsavedFacts changed =
+        held.addFacts(
+            stated instanceof Request.ManualEntry
+                ? UnsavedFacts.MANUAL_ENTRIES
+                : UnsavedFacts.THIS_POST,
+            trackId.equals(view.trackId()) ? admitted : createAliasFacts(stated, admitted),
+            context);
+    return changed.factsBySenderId().equals(held.factsBySenderId()) ? null : changed;
+  }
+
+  /** Returns what {@code stated} says under its own id, with the position that was admitted. */
+  private TrackFacts createAliasFacts(Request stated, TrackFacts admitted) {
+    TrackFacts facts = RequestFacts.createFacts(stated, settings);
+    Position position = admitted.position();
+    Position statedPosition = facts.position();
+    return facts.withPosition(
+        position == null || statedPosition == null
+            ? null
+            : position.withSource(statedPosition.source()));
+  }
+
+  /** A post that has not caught up can have a wrong clock, and cannot call a request early. */
   private long getAdmissionMillis(Request request, EncodingContext context) {
-    if (!context.isTimeUnknown()) {
+    if (context.status().state() != PostStatus.State.RECOVERING
+        || !(context.isTimeUnknown() || request instanceof Request.ManualEntry)) {
       return context.nowMillis();
     }
     TrackFacts facts = RequestFacts.createFacts(request, settings);
@@ -332,78 +417,109 @@ public final class LocalContacts {
 
   private void applySharedFacts(
       int senderId, UnsavedFactsExchange.Entry entry, EncodingContext context) {
+    UnsavedFacts held = getFacts(entry.trackId(), context);
     TrackFacts facts = PackedCodec.read(new ByteReader(entry.facts()), TrackFacts.class);
     Position position = facts.position();
+    // Every peer gets a retraction, also one that has never shown what is retracted.
+    boolean isNeedless =
+        entry.replacesEarlier()
+            && held.factsBySenderId().isEmpty()
+            && context.status().state() == PostStatus.State.CONNECTED;
     // A peer's wrong clock must not hide this post's later reports.
-    if (position == null
-        || !settings.isObservedAfter(position.observation(), context.nowMillis())) {
-      changeFacts(
-          entry.trackId(),
-          held ->
-              entry.replacesEarlier()
-                  ? held.replaceFacts(senderId, facts, context)
-                  : held.addFacts(senderId, facts, context),
-          context);
+    if (isNeedless
+        || (position != null
+            && settings.isObservedAfter(position.observation(), context.nowMillis()))) {
+      return;
+    }
+    UnsavedFacts changed =
+        entry.replacesEarlier()
+            ? held.replaceFacts(senderId, facts, context)
+            : held.addFacts(senderId, facts, context);
+    if (!changed.factsBySenderId().equals(held.factsBySenderId())) {
+      putFacts(changed, false);
     }
   }
 
-  private void addOwnFacts(String trackId, TrackFacts facts, EncodingContext context) {
-    if (changeFacts(
-        trackId, held -> held.addFacts(UnsavedFacts.THIS_POST, facts, context), context)) {
-      sharing.onChange(trackId);
-    }
-  }
-
-  /** Returns whether {@code change} returned another instance. */
-  @SuppressWarnings("ReferenceEquality")
-  private boolean changeFacts(
-      String trackId, UnaryOperator<UnsavedFacts> change, EncodingContext context) {
+  private UnsavedFacts getFacts(String trackId, EncodingContext context) {
     UnsavedFacts held = table.findFacts(trackId);
-    UnsavedFacts base = held != null ? held : UnsavedFacts.createEmpty(trackId, context);
-    UnsavedFacts joined = change.apply(base);
-    if (joined == base) {
-      return false;
+    return held != null ? held : UnsavedFacts.createEmpty(trackId, context.nowMillis());
+  }
+
+  private void putFacts(UnsavedFacts unsaved, boolean isOwnChange) {
+    table.putFacts(unsaved);
+    changedIds.add(unsaved.trackId());
+    if (isOwnChange) {
+      sharing.onChange(unsaved);
     }
-    if (held == null && table.getAllFacts().size() >= capacity) {
-      String evictedId = table.selectEviction();
-      removeFacts(evictedId);
-      changedIds.add(evictedId);
+    for (String id = table.selectEviction(); id != null; id = table.selectEviction()) {
+      removeFacts(Objects.requireNonNull(table.findFacts(id)));
+      changedIds.add(id);
       evictedCount.incrementAndGet();
     }
-    table.putFacts(joined);
-    changedIds.add(trackId);
-    return true;
   }
 
-  private void removeFacts(String trackId) {
-    table.removeFacts(trackId);
-    sharing.onChange(trackId);
+  private void removeFacts(UnsavedFacts unsaved) {
+    table.removeFacts(unsaved.trackId());
+    sharing.onChange(unsaved);
   }
 
-  /** Returns whether the contact of {@code trackId} has changed. */
-  private boolean refreshContact(String trackId, EncodingContext context) {
-    UnsavedFacts unsaved = table.findFacts(trackId);
-    LocalContact contact =
-        unsaved == null
-            ? null
-            : unsaved.computeContact(
-                savedStateFinder.apply(trackId), getCurrentSinceMillis(trackId), context);
-    if (unsaved != null && contact == null && !unsaved.holdsRemoval(context)) {
-      removeFacts(trackId);
+  /** An alias whose primary the picture still lacks counts as an unknown id. */
+  private ContactView createView(String statedId) {
+    TrackState found = savedStateFinder.apply(statedId);
+    TrackState saved = found == null || found.attributes().findPrimaryId() != null ? null : found;
+    String trackId = saved == null ? statedId : saved.id();
+    List<UnsavedFacts> members = new ArrayList<>(1);
+    addMember(trackId, members);
+    if (saved != null) {
+      saved.attributes().getMergedIds().forEach(aliasId -> addMember(aliasId, members));
     }
+    return new ContactView(trackId, saved, members);
+  }
+
+  private void addMember(String trackId, List<UnsavedFacts> members) {
+    UnsavedFacts unsaved = table.findFacts(trackId);
+    if (unsaved != null) {
+      members.add(unsaved);
+    }
+  }
+
+  private void refreshContacts(EncodingContext context) {
+    for (String trackId : changedIds) {
+      TaskErrors.runTask(() -> refreshContact(trackId, context));
+    }
+    changedIds.clear();
+  }
+
+  private void refreshContact(String statedId, EncodingContext context) {
+    ContactView view = createView(statedId);
+    if (!view.trackId().equals(statedId)) {
+      publishContact(statedId, null);
+    }
+    LocalContact contact = view.computeContact(context);
+    publishContact(view.trackId(), contact);
+    if (contact == null) {
+      for (UnsavedFacts unsaved : view.members()) {
+        if (!unsaved.holdsRemoval(context)) {
+          removeFacts(unsaved);
+          continue;
+        }
+        UnsavedFacts removals = unsaved.retainRemovals(settings);
+        if (!removals.equals(unsaved)) {
+          table.putFacts(removals);
+          sharing.onChange(removals);
+        }
+      }
+    }
+  }
+
+  private void publishContact(String trackId, @Nullable LocalContact contact) {
     LocalContact previous =
         contact == null ? contactsById.remove(trackId) : contactsById.put(trackId, contact);
     knownCount.addAndGet(
         (contact != null && contact.isKnown() ? 1L : 0L)
             - (previous != null && previous.isKnown() ? 1L : 0L));
-    return !Objects.equals(previous, contact);
-  }
-
-  private long getCurrentSinceMillis(String trackId) {
-    return currentSinceMillisByShard[getShard(trackId)];
-  }
-
-  int getShard(String trackId) {
-    return settings.shardMap().getShard(trackId);
+    if (!Objects.equals(previous, contact)) {
+      changes.addChange(trackId, contact);
+    }
   }
 }

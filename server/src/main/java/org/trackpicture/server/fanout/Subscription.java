@@ -3,7 +3,6 @@ package org.trackpicture.server.fanout;
 import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -53,12 +52,13 @@ public final class Subscription {
   private volatile boolean cancelled;
   private volatile boolean waitingForSink;
   private SubscriptionRequest request;
+  private @Nullable StoredTrackStream storedStream;
   private boolean syncedOnce;
 
   Subscription(
       SubscriptionRequest request,
       Picture picture,
-      LocalContacts contacts,
+      @Nullable ContactStream contactStream,
       StreamEncoder encoder,
       StreamSink sink,
       AtomicLong totalUnsentByteCount,
@@ -67,7 +67,7 @@ public final class Subscription {
     this.latestRequest = request;
     this.picture = picture;
     this.encoder = encoder;
-    contactStream = request.includesContacts() ? new ContactStream(contacts, encoder) : null;
+    this.contactStream = contactStream;
     this.sink = sink;
     this.totalUnsentByteCount = totalUnsentByteCount;
     this.wakeFanOut = wakeFanOut;
@@ -77,7 +77,11 @@ public final class Subscription {
   public void changeFilter(TrackFilter filter, Mode mode) {
     latestRequest =
         new SubscriptionRequest(
-            filter, mode, latestRequest.unconfirmed(), latestRequest.includesContacts());
+            filter,
+            mode,
+            latestRequest.unconfirmed(),
+            latestRequest.includesContacts(),
+            latestRequest.includesStoredTracks());
   }
 
   /** Sends the track's state again in the next cycle, as if the subscriber did not hold it. */
@@ -98,6 +102,17 @@ public final class Subscription {
   /** Stops the subscription. The owner of the connection must call this when it closes. */
   public void cancelStream() {
     cancelled = true;
+  }
+
+  /** {@code storedPicture} is null once every shard has caught up. */
+  void setStoredPicture(@Nullable Picture storedPicture) {
+    storedStream =
+        storedPicture == null ? null : new StoredTrackStream(storedPicture, picture, encoder);
+  }
+
+  /** A stream's versions and removals do not continue from stored tracks. */
+  boolean showsOutdatedStoredTracks(PostStatus status) {
+    return storedStream != null && !encoder.needsMissedDrops() && storedStream.isOutdated(status);
   }
 
   boolean isCancelled() {
@@ -135,6 +150,9 @@ public final class Subscription {
   /** Tracks in later blocks than the picture has now are sent as changes. */
   void startScan() {
     pendingBlocks.set(0, picture.getSlotCount() / SharedScan.BLOCK_SLOTS + 1);
+    if (storedStream != null) {
+      storedStream.startScan();
+    }
   }
 
   boolean isScanning() {
@@ -166,6 +184,13 @@ public final class Subscription {
   /** Encodes the steps that concern the subscriber. {@link #flushSteps} must follow. */
   void sendSteps(StepBatch batch, EncodingContext context) {
     if (request.mode() == Mode.SNAPSHOT || request.unconfirmed()) {
+      return;
+    }
+    if (storedStream != null
+        && !encoder.needsMissedDrops()
+        && storedStream.isReplacedBy(batch.getSteps())) {
+      flushSteps();
+      finishStream(false);
       return;
     }
     forEachDrop(
@@ -227,7 +252,13 @@ public final class Subscription {
           }
         });
     forEachDrop(states, step -> encodeMissedDrop(step, context, output));
-    pendingBlocks.clear(scan.getBlock());
+    // The last block stays pending until the stored tracks are sent too.
+    if (storedStream == null
+        || pendingBlocks.cardinality() > 1
+        || storedStream.encodeTracks(
+            request.filter(), output.getLength() + CHUNK_BYTES, context, output)) {
+      pendingBlocks.clear(scan.getBlock());
+    }
     if (pendingBlocks.isEmpty()) {
       encoder.encodeSynced(context, output);
       if (contactStream != null) {
@@ -259,10 +290,8 @@ public final class Subscription {
     return true;
   }
 
-  void markContactsDirty(List<String> trackIds) {
-    if (contactStream != null) {
-      contactStream.markDirty(trackIds);
-    }
+  @Nullable ContactStream getContactStream() {
+    return contactStream;
   }
 
   /** Sends the changed local contacts, as far as the connection takes them. */
@@ -287,7 +316,10 @@ public final class Subscription {
     if (slot >= 0 && dirtySet.contains(slot)) {
       reconcileSlot(slot, context, output);
     }
-    return slot >= 0 && shownSlots.get(slot) ? picture.getTrack(slot) : null;
+    if (slot < 0) {
+      return storedStream == null ? null : storedStream.findShownTrack(trackId);
+    }
+    return shownSlots.get(slot) ? picture.getTrack(slot) : null;
   }
 
   void sendStatus(EncodingContext context, OutputBuffer output) {

@@ -8,9 +8,21 @@ import org.trackpicture.core.track.TrackFilter;
  * @param unconfirmed whether to send the stored picture; the stream then ends once the post has
  *     caught up
  * @param includesContacts whether to send the local layer too
+ * @param includesStoredTracks whether to add the stored tracks of the shards that have not caught
+ *     up since the post started. Unless the subscriber keeps the tracks of its earlier connections,
+ *     the stream then ends once such a shard has.
  */
 public record SubscriptionRequest(
-    TrackFilter filter, Mode mode, boolean unconfirmed, boolean includesContacts) {
+    TrackFilter filter,
+    Mode mode,
+    boolean unconfirmed,
+    boolean includesContacts,
+    boolean includesStoredTracks) {
+  public SubscriptionRequest(
+      TrackFilter filter, Mode mode, boolean unconfirmed, boolean includesContacts) {
+    this(filter, mode, unconfirmed, includesContacts, false);
+  }
+
   public SubscriptionRequest(TrackFilter filter, Mode mode, boolean unconfirmed) {
     this(filter, mode, unconfirmed, false);
   }

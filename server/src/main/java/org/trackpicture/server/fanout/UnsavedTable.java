@@ -1,22 +1,27 @@
 package org.trackpicture.server.fanout;
 
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.server.collection.EvictionOrder;
 
-/** The unsaved facts by id. One thread changes it, and any thread may call {@link #findFacts}. */
+/**
+ * The unsaved facts by the id for which they were stated. One thread changes it, and any thread may
+ * read the facts and the change count.
+ */
 final class UnsavedTable {
   private final Map<String, UnsavedFacts> factsById = new ConcurrentHashMap<>();
+  private final EvictionOrder evictionOrder = new EvictionOrder();
+  private final AtomicLong changeCount = new AtomicLong();
+  private final int maxCount;
+  private final long capacityBytes;
 
-  /** Each source's ids, least recently changed first. */
-  private final Map<String, Set<String>> idsBySource = new HashMap<>();
+  UnsavedTable(int maxCount, long capacityBytes) {
+    this.maxCount = maxCount;
+    this.capacityBytes = capacityBytes;
+  }
 
   @Nullable UnsavedFacts findFacts(String trackId) {
     return factsById.isEmpty() ? null : factsById.get(trackId);
@@ -26,45 +31,27 @@ final class UnsavedTable {
     return factsById.values();
   }
 
+  long getChangeCount() {
+    return changeCount.get();
+  }
+
   void putFacts(UnsavedFacts unsaved) {
-    removeFromSource(factsById.put(unsaved.trackId(), unsaved));
-    idsBySource
-        .computeIfAbsent(unsaved.getSource(), unused -> new LinkedHashSet<>())
-        .add(unsaved.trackId());
+    factsById.put(unsaved.trackId(), unsaved);
+    evictionOrder.putEntry(
+        unsaved.trackId(), unsaved.getSource(), unsaved.isUrgent(), unsaved.estimateBytes());
+    changeCount.incrementAndGet();
   }
 
   void removeFacts(String trackId) {
-    removeFromSource(factsById.remove(trackId));
+    factsById.remove(trackId);
+    evictionOrder.removeEntry(trackId);
+    changeCount.incrementAndGet();
   }
 
-  /**
-   * Returns an id of the source with the most, so that one sensor cannot displace another. It is
-   * one with an alert only if that source has nothing else.
-   */
-  String selectEviction() {
-    return selectEviction(
-            Collections.max(
-                idsBySource.values(),
-                Comparator.<Set<String>>comparingInt(Set::size)
-                    .thenComparing(tiedIds -> !selectEviction(tiedIds).hasAlert())))
-        .trackId();
-  }
-
-  private UnsavedFacts selectEviction(Set<String> ids) {
-    return ids.stream()
-        .map(id -> Objects.requireNonNull(factsById.get(id)))
-        .filter(unsaved -> !unsaved.hasAlert())
-        .findFirst()
-        .orElseGet(() -> Objects.requireNonNull(factsById.get(ids.iterator().next())));
-  }
-
-  private void removeFromSource(@Nullable UnsavedFacts unsaved) {
-    if (unsaved != null) {
-      Set<String> ids = Objects.requireNonNull(idsBySource.get(unsaved.getSource()));
-      ids.remove(unsaved.trackId());
-      if (ids.isEmpty()) {
-        idsBySource.remove(unsaved.getSource());
-      }
-    }
+  /** Returns null unless the table exceeds its capacity. */
+  @Nullable String selectEviction() {
+    return factsById.size() > maxCount || evictionOrder.getByteCount() > capacityBytes
+        ? evictionOrder.selectEviction()
+        : null;
   }
 }

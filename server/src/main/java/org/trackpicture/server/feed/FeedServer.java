@@ -32,6 +32,7 @@ import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.server.access.ConnectionQuota;
 import org.trackpicture.server.access.HandshakeLimiter;
 import org.trackpicture.server.access.RetransmissionMonitor;
+import org.trackpicture.server.outbox.RetryQueue;
 import org.trackpicture.server.report.TimeParser;
 import org.trackpicture.server.task.PeriodicTask;
 import org.trackpicture.server.task.TaskErrors;
@@ -77,6 +78,11 @@ public final class FeedServer implements AutoCloseable {
         0,
         ConnectionQuota.CHECK_INTERVAL_MILLIS,
         connectionQuota::closeExcessConnections);
+    TaskErrors.schedulePeriodicTask(
+        eventLoop,
+        0,
+        RetryQueue.RETRY_INTERVAL_MILLIS,
+        () -> services.retries().retryRequests(eventLoop));
     retransmissionMonitor = RetransmissionMonitor.startMonitor(connectionQuota);
   }
 
@@ -120,16 +126,12 @@ public final class FeedServer implements AutoCloseable {
 
   private FeedSubmitter createSubmitter(
       String name, FeedProtocol protocol, Accuracy defaultAccuracy) {
-    FeedSubmitter submitter =
-        new FeedSubmitter(
-            services.post(),
-            services.fanOut().getLocalContacts()::isDropped,
-            settings.cluster().createSettings(),
-            defaultAccuracy,
-            services.metrics().registerFeed(name, protocol.name().toLowerCase(Locale.ROOT)),
-            eventLoop);
-    TaskErrors.schedulePeriodicTask(eventLoop, 0, RETRY_INTERVAL_MILLIS, submitter::retryRequests);
-    return submitter;
+    return new FeedSubmitter(
+        services.retries(),
+        settings.cluster().precision(),
+        defaultAccuracy,
+        services.metrics().registerFeed(name, protocol.name().toLowerCase(Locale.ROOT)),
+        eventLoop.next());
   }
 
   private void startFeed(FeedsConfig.Feed feed) throws IOException {

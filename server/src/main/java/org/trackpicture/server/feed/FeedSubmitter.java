@@ -1,19 +1,15 @@
 package org.trackpicture.server.feed;
 
+import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
@@ -21,13 +17,14 @@ import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.server.metrics.FeedCounters;
-import org.trackpicture.server.post.PostHandle;
+import org.trackpicture.server.outbox.PendingRequest;
+import org.trackpicture.server.outbox.RetryQueue;
 import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.task.TaskErrors;
 
 /**
- * Submits one feed's requests in batches. Sensor protocols have no acknowledgement, so it retries
- * what fails for a transient reason. Runs on one executor.
+ * Submits one feed's requests in batches. Sensor protocols have no acknowledgement, so the post's
+ * {@link RetryQueue} repeats what fails for a transient reason. Runs on one executor.
  */
 final class FeedSubmitter {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedSubmitter.class);
@@ -35,33 +32,57 @@ final class FeedSubmitter {
   private static final long FLUSH_DELAY_MILLIS = 25;
   private static final long LOG_INTERVAL_MILLIS = 60_000;
 
-  private record Submission(String clientId, Request request, Consumer<Result> resultListener) {}
+  /** Counts what happens to one request, on the feed's executor. */
+  private final class RequestListener implements PendingRequest.Listener {
+    private final boolean isName;
+    private final Consumer<Result> lastResultListener;
 
-  private final PostHandle post;
-  private final BiPredicate<String, TrackFacts> isDroppedContact;
+    private RequestListener(boolean isName, Consumer<Result> lastResultListener) {
+      this.isName = isName;
+      this.lastResultListener = lastResultListener;
+    }
+
+    @Override
+    public void onRetry() {
+      counters.countEvent("retried");
+    }
+
+    @Override
+    public void onResult(Result result) {
+      runOnExecutor(() -> countResult(isName, result));
+    }
+
+    @Override
+    public void onLastResult(Result result) {
+      runOnExecutor(() -> lastResultListener.accept(result));
+    }
+
+    @Override
+    public void onOverflow() {
+      counters.countEvent("retry_overflow");
+    }
+  }
+
+  private final RetryQueue retries;
   private final Precision precision;
   private final Accuracy defaultAccuracy;
   private final FeedCounters counters;
 
-  private final ScheduledExecutorService executor;
-  private final RetryTable retryTable;
-  private List<Submission> batch = new ArrayList<>();
+  private final EventExecutor executor;
+  private List<PendingRequest> batch = new ArrayList<>();
   private long nextLogMillis;
 
   /** Completes when the next batch may be submitted. */
   private CompletableFuture<?> submissionBarrier = CompletableFuture.completedFuture(true);
 
   FeedSubmitter(
-      PostHandle post,
-      BiPredicate<String, TrackFacts> isDroppedContact,
-      ClusterSettings settings,
+      RetryQueue retries,
+      Precision precision,
       Accuracy defaultAccuracy,
       FeedCounters counters,
-      ScheduledExecutorService executor) {
-    this.post = post;
-    this.isDroppedContact = isDroppedContact;
-    precision = settings.precision();
-    retryTable = new RetryTable(settings);
+      EventExecutor executor) {
+    this.retries = retries;
+    this.precision = precision;
     this.defaultAccuracy = defaultAccuracy;
     this.counters = counters;
     this.executor = executor;
@@ -93,19 +114,14 @@ final class FeedSubmitter {
 
   /** {@code lastResultListener} gets the result after which the request is not retried. */
   void submitRequest(String clientId, Request request, Consumer<Result> lastResultListener) {
-    addToBatch(
-        new Submission(
-            clientId,
-            request,
-            result -> {
-              if (!retryTable.needsRetry(request, result)) {
-                lastResultListener.accept(result);
-              } else if (!retryTable.addRequest(
-                  clientId, request, result, lastResultListener, post.getClusterTimeMillis())) {
-                counters.countEvent("retry_overflow");
-                lastResultListener.accept(result);
-              }
-            }));
+    RequestListener listener =
+        new RequestListener(request instanceof Request.Naming, lastResultListener);
+    batch.add(retries.acceptRequest(clientId, request, listener));
+    if (batch.size() >= MAX_BATCH_COUNT) {
+      flushBatch();
+    } else if (batch.size() == 1) {
+      var unused = executor.schedule(this::flushBatch, FLUSH_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 
   /**
@@ -119,18 +135,9 @@ final class FeedSubmitter {
     reportRefusal(new Result.Refused(RefusalReason.INVALID, detail));
   }
 
-  void retryRequests() {
-    for (RetryTable.Retry retry : retryTable.takeRetries(isDroppedContact)) {
-      counters.countEvent("retried");
-      addToBatch(
-          new Submission(
-              retry.clientId(), retry.request(), result -> retryTable.onResult(retry, result)));
-    }
-  }
-
   private void flushBatch() {
     if (!batch.isEmpty()) {
-      List<Submission> submissions = batch;
+      List<PendingRequest> submissions = batch;
       batch = new ArrayList<>();
       if (submissionBarrier.isDone()) {
         submitBatch(submissions);
@@ -143,39 +150,25 @@ final class FeedSubmitter {
   }
 
   /** Under overload, the post shares its capacity equally between the clients. */
-  private void submitBatch(List<Submission> submissions) {
+  private void submitBatch(List<PendingRequest> submissions) {
     submissions.stream()
         .collect(
-            Collectors.groupingBy(Submission::clientId, LinkedHashMap::new, Collectors.toList()))
-        .forEach(this::submitClientBatch);
+            Collectors.groupingBy(
+                PendingRequest::getClientId, LinkedHashMap::new, Collectors.toList()))
+        .forEach((clientId, requests) -> retries.submitRequests(clientId, requests, executor));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void submitClientBatch(String clientId, List<Submission> submissions) {
-    post.submitRequests(clientId, submissions.stream().map(Submission::request).toList())
-        .thenAcceptAsync(
-            results ->
-                IntStream.range(0, submissions.size())
-                    .forEach(
-                        index ->
-                            TaskErrors.runTask(
-                                () -> onResult(submissions.get(index), results.get(index)))),
-            executor);
-  }
-
-  private void addToBatch(Submission submission) {
-    batch.add(submission);
-    if (batch.size() >= MAX_BATCH_COUNT) {
-      flushBatch();
-    } else if (batch.size() == 1) {
-      var unused = executor.schedule(this::flushBatch, FLUSH_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+  private void runOnExecutor(Runnable task) {
+    if (executor.inEventLoop()) {
+      task.run();
+    } else if (!executor.isShuttingDown()) {
+      executor.execute(() -> TaskErrors.runTask(task));
     }
   }
 
-  private void onResult(Submission submission, Result result) {
-    Request request = submission.request();
-    if (result instanceof Result.Refused refused
-        && request instanceof Request.Naming
+  private void countResult(boolean isName, Result result) {
+    if (isName
+        && result instanceof Result.Refused refused
         && refused.reason() == RefusalReason.INVALID) {
       // The decoder keeps the name for the track's first position.
       counters.countEvent("without_position");
@@ -184,7 +177,6 @@ final class FeedSubmitter {
     } else {
       counters.countResult(result);
     }
-    submission.resultListener().accept(result);
   }
 
   private void reportRefusal(Result.Refused refusal) {

@@ -5,10 +5,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.facts.TrackView;
-import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Decisions;
-import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.EncodingContext;
 import org.trackpicture.server.fanout.LocalContact;
@@ -18,12 +14,10 @@ import org.trackpicture.server.fanout.StreamEncoder;
 
 /**
  * The local contacts that one TAK client shows. A contact takes the uid of its track, so the client
- * has one marker per id, and gets no saved state meanwhile. A detached one has a uid of its own.
- * Only the fan-out thread uses an instance.
+ * has one marker per id, and gets no saved state meanwhile. Only the fan-out thread uses an
+ * instance.
  */
 final class TakContacts {
-  private static final String MARK_SUFFIX = "-unsaved";
-
   private final Function<String, @Nullable LocalContact> contactFinder;
   private final CotEncoder encoder;
 
@@ -31,7 +25,6 @@ final class TakContacts {
   private final StreamEncoder session;
 
   private final Map<String, TrackState> statesById = new HashMap<>();
-  private final Map<String, TrackState> marksById = new HashMap<>();
 
   /** The id whose step this class is passing to {@link #session}. */
   private @Nullable String activeId;
@@ -54,11 +47,9 @@ final class TakContacts {
    * A new connection gets the contact after the first picture, but the client can still show it.
    */
   boolean awaitsContact(Step step) {
-    LocalContact contact =
-        step.previousVersion() == 0 && activeId == null
-            ? contactFinder.apply(step.track().id())
-            : null;
-    return contact != null && !contact.isDetached();
+    return step.previousVersion() == 0
+        && activeId == null
+        && contactFinder.apply(step.track().id()) != null;
   }
 
   void encodeContact(
@@ -69,31 +60,17 @@ final class TakContacts {
     TrackState state = contact.state();
     String note =
         "Local contact, unsaved since " + Instant.ofEpochMilli(contact.unsavedSinceMillis()) + ".";
-    if (contact.isDetached()) {
-      restoreSavedTrack(state.id(), saved, context, output);
-      TrackState mark = createMark(contact);
-      encoder.encodeWithNote(
-          createStep(mark, marksById.put(state.id(), mark)), note, context, output);
-      return;
-    }
     if (saved != null) {
       note +=
           " The last saved position is of "
               + Instant.ofEpochMilli(context.getObservedAtMillis(saved))
               + ".";
     }
-    removeMark(state.id(), context, output);
     TrackState previous = statesById.put(state.id(), state);
     encodeUpdate(createStep(state, previous == null ? saved : previous), note, context, output);
   }
 
   void encodeContactEnd(
-      String trackId, @Nullable TrackState saved, EncodingContext context, OutputBuffer output) {
-    removeMark(trackId, context, output);
-    restoreSavedTrack(trackId, saved, context, output);
-  }
-
-  private void restoreSavedTrack(
       String trackId, @Nullable TrackState saved, EncodingContext context, OutputBuffer output) {
     TrackState previous = statesById.remove(trackId);
     if (previous != null && saved != null) {
@@ -113,49 +90,8 @@ final class TakContacts {
     }
   }
 
-  private void removeMark(String trackId, EncodingContext context, OutputBuffer output) {
-    TrackState mark = marksById.remove(trackId);
-    if (mark != null) {
-      encoder.encodeDelete(mark, true, context, output);
-    }
-  }
-
   /** A contact has no version, and its step is no part of a first picture. */
   private static Step createStep(TrackState state, @Nullable TrackState previous) {
     return new Step(0, state, 1, previous);
-  }
-
-  /** The saved track's marker shows the saved alerts. */
-  private static TrackState createMark(LocalContact contact) {
-    TrackState state = contact.state();
-    Attributes attributes = state.attributes();
-    String label = attributes.getShownLabel().isEmpty() ? state.id() : attributes.getShownLabel();
-    TrackView view =
-        new TrackView(
-            true,
-            false,
-            attributes.values(),
-            attributes.view().conflicts(),
-            new Decisions(
-                attributes.operatorAffiliation(),
-                Origin.NONE,
-                label + " (unsaved)",
-                Origin.NONE,
-                Origin.NONE),
-            contact.unsavedAlerts());
-    return new TrackState(
-        state.id() + MARK_SUFFIX,
-        0,
-        0,
-        0,
-        state.observation(),
-        new Attributes(
-            view,
-            attributes.quality(),
-            attributes.getSourceName(),
-            attributes.facts(),
-            attributes.lineage(),
-            false),
-        false);
   }
 }

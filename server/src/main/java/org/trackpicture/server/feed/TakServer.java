@@ -189,7 +189,7 @@ final class TakServer {
         services
             .fanOut()
             .openSubscription(
-                new SubscriptionRequest(filter, mode, false, true),
+                new SubscriptionRequest(filter, mode, false, true, true),
                 session,
                 new ChannelSink(channel));
     channel.closeFuture().addListener(closed -> subscription.cancelStream());

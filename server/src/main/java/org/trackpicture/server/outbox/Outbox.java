@@ -162,26 +162,19 @@ public final class Outbox implements AutoCloseable {
         });
   }
 
-  /** Ends the attempts of the entries that precede a drop, which their owner may never get. */
-  public CompletableFuture<?> applyDrop(Request.Drop drop) {
-    if (!summariesById.containsKey(drop.trackId())) {
-      return CompletableFuture.completedFuture(true);
-    }
-    return runAfterAttempt(
-        drop.trackId(),
-        () -> {
-          TrackEntries held = entriesById.get(drop.trackId());
-          if (held != null) {
-            storeEntries(
-                held.mapEntries(
-                    entry ->
-                        entry.decidedAtMillis() <= drop.origin().decidedAtMillis()
-                            ? markAsCancelled(entry)
-                            : entry));
-            replaceContact(drop.trackId(), List.of());
-          }
-          return true;
-        });
+  /** Applies a drop of the track's contact now, and not only before the next attempt. */
+  CompletableFuture<?> checkEntries(String trackId) {
+    return !summariesById.containsKey(trackId)
+        ? CompletableFuture.completedFuture(true)
+        : CompletableFuture.runAsync(
+            () -> {
+              TrackEntries track = entriesById.get(trackId);
+              if (track != null && !sentIds.contains(trackId)) {
+                updateEntries(track, track.mapEntries(this::checkEntry));
+                writeChanges();
+              }
+            },
+            executor);
   }
 
   @Override
@@ -218,8 +211,7 @@ public final class Outbox implements AutoCloseable {
   }
 
   private void showEntries(List<OutboxEntry> entries) {
-    contacts.addResults(
-        createRequests(entries), Collections.nCopies(entries.size(), new Result.Unknown()));
+    contacts.addAcceptedRequests(createRequests(entries));
   }
 
   private void replaceContact(String trackId, List<OutboxEntry> entries) {
@@ -260,7 +252,10 @@ public final class Outbox implements AutoCloseable {
       String detail = "credential " + entry.operator().id() + " is revoked";
       return applyResult(entry, new Result.Refused(RefusalReason.INVALID, detail));
     }
-    return entry.correctTimes(post);
+    return contacts.hasUnsavedDrop(entry.trackId())
+            && contacts.isDropped(entry.createRequest(settings.precision()))
+        ? markAsCancelled(entry)
+        : entry.correctTimes(post);
   }
 
   /** No track has changed since the attempt began, so its pending entries are still these. */

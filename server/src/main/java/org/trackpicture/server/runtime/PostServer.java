@@ -48,10 +48,13 @@ import org.trackpicture.server.duplicates.DuplicateDetector;
 import org.trackpicture.server.duplicates.DuplicateMonitor;
 import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.fanout.LocalContactRecorder;
+import org.trackpicture.server.fanout.LocalContacts;
 import org.trackpicture.server.feed.FeedServer;
 import org.trackpicture.server.feed.FeedServices;
 import org.trackpicture.server.metrics.AlarmMonitor;
+import org.trackpicture.server.outbox.LocalRemovals;
 import org.trackpicture.server.outbox.Outbox;
+import org.trackpicture.server.outbox.RetryQueue;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.post.SpareHeap;
 import org.trackpicture.server.runtime.ProtocolThread.Devices;
@@ -138,14 +141,20 @@ public final class PostServer implements AutoCloseable {
       protocol = registerComponent(createProtocolThread(directory, settings, history, clock));
       protocol.setIterationListener(fanOut::endBurst);
       fanOut.startThread(protocol, protocol.getStarvationMonitor()::yieldToEventLoops);
-      PostHandle post = new LocalContactRecorder(protocol, fanOut.getLocalContacts());
+      LocalContacts contacts = fanOut.getLocalContacts();
+      registerComponent(contacts.openFile(config.dataDirectory()));
+      PostHandle post = new LocalContactRecorder(protocol, contacts);
+      RetryQueue retries =
+          registerComponent(
+              new RetryQueue(
+                  config.dataDirectory(), settings, post, contacts, accessControl::isRevoked));
       Outbox outbox =
           registerComponent(
               new Outbox(
                   config.dataDirectory().resolve(Outbox.FILE_NAME),
                   settings,
                   post,
-                  fanOut.getLocalContacts(),
+                  contacts,
                   accessControl));
       SpareHeap spareHeap =
           new SpareHeap(Runtime.getRuntime().maxMemory(), () -> post.getStatus().freeTrackCount());
@@ -160,7 +169,10 @@ public final class PostServer implements AutoCloseable {
               ApiServer.startServer(
                   createApiSettings(),
                   settings,
-                  new RevocationRecorder(post, revocations, revocationFiles),
+                  new RevocationRecorder(
+                      new LocalRemovals(post, contacts, outbox, retries),
+                      revocations,
+                      revocationFiles),
                   fanOut,
                   outbox,
                   archive,
@@ -169,7 +181,7 @@ public final class PostServer implements AutoCloseable {
       registerComponent(
           FeedServer.startServer(
               config.createFeedSettings(),
-              new FeedServices(post, fanOut, accessControl, api.getMetrics())));
+              new FeedServices(post, fanOut, accessControl, api.getMetrics(), retries)));
       registerComponent(
           new PeriodicTask(
               "revocations",

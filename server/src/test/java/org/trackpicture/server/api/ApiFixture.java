@@ -36,7 +36,9 @@ import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.duplicates.DuplicateMonitor;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContactRecorder;
+import org.trackpicture.server.outbox.LocalRemovals;
 import org.trackpicture.server.outbox.Outbox;
+import org.trackpicture.server.outbox.RetryQueue;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.post.SpareHeap;
 import org.trackpicture.server.transport.PeerDirectory;
@@ -56,6 +58,7 @@ abstract class ApiFixture {
   ApiServer server;
   DuplicateMonitor duplicates;
   Outbox outbox;
+  RetryQueue retries;
   TrackArchive archive;
 
   /** A token is "secret-" and a role's name. */
@@ -118,6 +121,7 @@ abstract class ApiFixture {
   void restartServer() throws IOException {
     server.close();
     outbox.close();
+    retries.close();
     archive.close();
     startApi(directory.resolve("map.pmtiles"));
   }
@@ -131,6 +135,13 @@ abstract class ApiFixture {
             recorder,
             post.fanOut.getLocalContacts(),
             accessControl);
+    retries =
+        new RetryQueue(
+            directory,
+            FakePost.SETTINGS,
+            recorder,
+            post.fanOut.getLocalContacts(),
+            accessControl::isRevoked);
     archive =
         new TrackArchive(
             directory.resolve(TrackArchive.DIRECTORY_NAME),
@@ -168,7 +179,7 @@ abstract class ApiFixture {
                 getMaxRequestsPerSecond(),
                 null),
             FakePost.SETTINGS,
-            recorder,
+            new LocalRemovals(recorder, post.fanOut.getLocalContacts(), outbox, retries),
             post.fanOut,
             outbox,
             archive,
@@ -181,6 +192,7 @@ abstract class ApiFixture {
     post.resumeEventLoops();
     server.close();
     outbox.close();
+    retries.close();
     archive.close();
     post.close();
     accessControl.getAuditLog().close();

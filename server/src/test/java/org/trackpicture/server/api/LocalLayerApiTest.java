@@ -106,27 +106,26 @@ class LocalLayerApiTest extends ApiFixture {
   }
 
   @Test
-  void staleContactStaysDuringTheOutageAndEndsAfterIt() throws Exception {
+  void staleContactStaysDuringTheOutageAndEndsAtItsExpiry() throws Exception {
     submitReports(formatReport("a", 1_000, 1.02));
     getContact();
     advanceTime(600_000);
     assertThat(getContact().toString()).contains("\"lon\":1.02", "\"stale\":true");
     reconnectPost();
-    advanceTime(0);
     advanceTime(10_000);
+    assertThat(getContact().get("lon").asDouble()).isEqualTo(1.02);
+    advanceTime(FakePost.SETTINGS.expiryMillis());
     assertThat(getContact().isMissingNode()).isTrue();
   }
 
   @Test
-  void positionThatStaysUnsavedIsDetachedOnceThePostHasCaughtUp() throws Exception {
-    submitReports(formatReport("a", 1_000, 1.02, "\"valid_s\":3600"));
-    getContact();
+  void identityThatStaysUnsavedEndsOnceThePostHasCaughtUp() throws Exception {
+    submitReports(formatReport("a", 2_000, 1.01, "\"affiliation\":\"hostile\""));
     reconnectPost();
-    advanceTime(0);
-    advanceTime(9_000);
-    assertThat(getContact().has("detached")).isFalse();
-    advanceTime(1_000);
-    assertThat(getContact().get("detached").asBoolean()).isTrue();
+    submitReports(formatReport("a", 1_000, 1.02));
+    assertThat(getContact().toString()).contains("hostile", "\"lon\":1.02");
+    advanceTime(10_000);
+    assertThat(getContact().isMissingNode()).isTrue();
   }
 
   @Test
@@ -187,7 +186,7 @@ class LocalLayerApiTest extends ApiFixture {
   }
 
   @Test
-  void peerGetsContactsAndTheirDropsOnlyFromACutOffPostAndForwardsNone() throws Exception {
+  void peerGetsContactsOnlyFromACutOffPostButTheirDropsAlwaysAndForwardsNone() throws Exception {
     try (FakePost peer = new FakePost()) {
       peer.state = PostStatus.State.CUT_OFF;
       peer.fanOut.startThread(peer);
@@ -198,8 +197,11 @@ class LocalLayerApiTest extends ApiFixture {
       sendRequest("DELETE", "/v1/tracks/b", "");
       FakePost.waitUntil(() -> deliverFacts(peer) == null);
       assertThat(peer.sharedFactsById).isEmpty();
+      submitReports(formatReport("c", 1_000, 2));
+      FakePost.waitUntil(() -> post.sharedFactsById.containsKey("c"));
       reconnectPost();
-      FakePost.waitUntil(post.sharedFactsById::isEmpty);
+      FakePost.waitUntil(() -> !post.sharedFactsById.containsKey("c"));
+      assertThat(post.sharedFactsById.get("b").replacesEarlier()).isTrue();
     }
   }
 

@@ -18,14 +18,19 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.ownership.ShardLog;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.ObservationHistory;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.PackedCodec;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.outbox.Outbox;
@@ -144,7 +149,7 @@ class OutboxApiTest extends ApiFixture {
   void entryThatWasInFlightAtACrashCannotBeCancelledButADropRemovesIt() throws Exception {
     addEntry(BODY, -1_000);
     post.resultGate = new CompletableFuture<>();
-    reconnectPost(null);
+    reconnectPost(RefusalReason.STANDBY_UNREACHABLE);
     FakePost.waitUntil(() -> !post.requests.isEmpty());
     cutOffPost();
     restartServer();
@@ -152,9 +157,77 @@ class OutboxApiTest extends ApiFixture {
     assertThat(getStatusName(sendGet(PATH))).isEqualTo("unknown");
     assertThat(getStatusName(addEntry(BODY, -500))).isEqualTo("unknown");
     assertThat(sendRequest("DELETE", PATH, "").status()).isEqualTo(409);
-    sendRequest("DELETE", "/v1/tracks/kestrel/voice", "");
+    assertThat(getStatusName(sendRequest("DELETE", "/v1/tracks/kestrel/voice", "")))
+        .isEqualTo("local");
     restartServer();
     assertThat(outbox.getEntries()).isEmpty();
+
+    post.requests.clear();
+    reconnectPost(null);
+    retries.retryRequests(Runnable::run);
+    assertThat(post.requests).singleElement().isInstanceOf(Request.Drop.class);
+  }
+
+  @Test
+  void refusedDropOfASavedTrackLeavesItsEntry() throws Exception {
+    post.fanOut.onTrack(FakePost.createTrack("kestrel/voice", 1, 0, false));
+    post.advanceTime(2_000);
+    addEntry("{\"lat\":0.01,\"lon\":0,\"cot_type\":\"b-a-o-tbl\"}", 1_000);
+    post.waitForEventLoops();
+
+    assertThat(getStatusName(sendRequest("DELETE", "/v1/tracks/kestrel/voice", "")))
+        .isEqualTo("refused");
+    assertThat(sendGet("/v1/local-contacts?known=true").text()).contains("\"unsaved\":true");
+    assertThat(submitEntries().attributes().isAlert()).isTrue();
+  }
+
+  @Test
+  void withdrawalThatDropsAContactEndsItsEntry() throws Exception {
+    addEntry(BODY, -1_000);
+    String body = "{\"drop\":true,\"withdrawn_at\":" + FakePost.NOW_MILLIS + "}";
+
+    assertThat(getStatusName(sendRequest("PUT", "/v1/withdrawals/kestrel/voice", body)))
+        .isEqualTo("local");
+    assertThat(outbox.getEntries()).isEmpty();
+  }
+
+  @Test
+  void dropAtAPeerEndsTheEntry() throws Exception {
+    addEntry(BODY, -1_000);
+    ByteWriter writer = new ByteWriter();
+    Request drop = new Request.Drop("kestrel/voice", 0, new Origin("peer", FakePost.NOW_MILLIS));
+    PackedCodec.write(RequestFacts.createFacts(drop, FakePost.SETTINGS), writer);
+    post.fanOut
+        .getLocalContacts()
+        .addSharedFacts(
+            1,
+            List.of(
+                new UnsavedFactsExchange.Entry(drop.trackId(), false, writer.toByteArray(), true)));
+
+    waitForStatus(Status.CANCELLED);
+  }
+
+  @Test
+  void cancellationRestoresASensorsContactAndLeavesNoValue() throws Exception {
+    submitReports(formatReport("kestrel/voice", 5_000, 18, "\"cot_type\":\"b-a-o-tbl\""));
+    addEntry("{\"lat\":54.3,\"lon\":18.001,\"label\":\"VOICE\"}", 0);
+    sendRequest("DELETE", PATH, "");
+
+    assertThat(listContactIds()).hasSize(1);
+    assertThat(sendGet("/v1/local-contacts").text())
+        .contains("\"lon\":18,", "\"alert\":true")
+        .doesNotContain("VOICE");
+  }
+
+  @Test
+  void cancelledEntryDoesNotReturnWithASavedTrack() throws Exception {
+    addEntry(BODY, -1_000);
+    sendRequest("DELETE", PATH, "");
+    assertThat(listContactIds()).isEmpty();
+    post.fanOut.onTrack(FakePost.createTrack("kestrel/voice", 1, 0, false));
+
+    post.fanOut.awaitCycle().join();
+    assertThat(post.fanOut.getLocalContacts().getContacts()).isEmpty();
   }
 
   @Test

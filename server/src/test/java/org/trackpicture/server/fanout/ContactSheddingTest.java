@@ -20,7 +20,8 @@ class ContactSheddingTest {
           Description.NONE,
           Quality.NONE);
 
-  private final LocalContacts contacts = new LocalContacts(FakePost.SETTINGS, 1_000, id -> null);
+  private final LocalContacts contacts =
+      new LocalContacts(FakePost.SETTINGS, 1_000, 1 << 20, id -> null);
 
   private void addUnknownResults(Request request, int requestCount, boolean isShedding) {
     contacts.addResults(

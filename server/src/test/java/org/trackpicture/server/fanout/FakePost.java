@@ -2,6 +2,7 @@ package org.trackpicture.server.fanout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,7 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.server.outbox.RetryQueue;
 import org.trackpicture.server.post.PostHandle;
 
 /** A post that saves every request at once, in memory, and has a status that tests can set. */
@@ -88,6 +90,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
   private final Set<Thread> pausedThreads = ConcurrentHashMap.newKeySet();
   private volatile CountDownLatch resumption = new CountDownLatch(0);
   private volatile Long clockStartNanos;
+  private volatile RetryQueue retries;
   private final Map<String, TrackState> tracksById = new HashMap<>();
 
   public static TrackState createTrack(String id, long version, int latitude, boolean dropped) {
@@ -271,6 +274,14 @@ public final class FakePost implements PostHandle, AutoCloseable {
     waitUntil(() -> clockReadCounts.values().stream().allMatch(count -> count > 3));
   }
 
+  /** Returns a queue that submits to this post, and ends with it. */
+  public synchronized RetryQueue openRetryQueue(Path directory) {
+    if (retries == null) {
+      retries = new RetryQueue(directory, SETTINGS, this, fanOut.getLocalContacts(), id -> false);
+    }
+    return retries;
+  }
+
   /** Saves an amendment that another post received. */
   public synchronized void saveAmendment(String trackId, long decidedAtMillis) {
     saveRequest(
@@ -282,6 +293,9 @@ public final class FakePost implements PostHandle, AutoCloseable {
   public void close() {
     resumption.countDown();
     fanOut.close();
+    if (retries != null) {
+      retries.close();
+    }
   }
 
   /** Returns {@code held}, or a new track, with the facts of {@code requests}. */

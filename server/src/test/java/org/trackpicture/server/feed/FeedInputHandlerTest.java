@@ -57,13 +57,13 @@ class FeedInputHandlerTest {
                     post.fanOut,
                     new AccessControl(token -> null, auditLog),
                     new PostMetrics(
-                        post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of()))),
+                        post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of())),
+                    post.openRetryQueue(directory)),
                 FeedProtocol.AIS,
                 FeedProtocol.AIS.createDecoder(TimeParser.DEFAULT, ""),
                 new FeedSubmitter(
-                    post,
-                    (trackId, facts) -> false,
-                    FakePost.SETTINGS,
+                    post.openRetryQueue(directory),
+                    FakePost.SETTINGS.precision(),
                     Accuracy.NONE,
                     counters,
                     channel.eventLoop()),

@@ -195,7 +195,12 @@ class FeedServerTest {
               new TlsFiles(
                   bundle.resolve("post.pem"), bundle.resolve("post.key"), bundle.resolve("ca.pem")),
               ConnectionLimits.computeForProcess(1)),
-          new FeedServices(post, post.fanOut, new AccessControl(token -> null, auditLog), metrics));
+          new FeedServices(
+              post,
+              post.fanOut,
+              new AccessControl(token -> null, auditLog),
+              metrics,
+              post.openRetryQueue(directory)));
     }
   }
 

@@ -1,24 +1,32 @@
 package org.trackpicture.server.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
 import static org.trackpicture.server.fanout.FakePost.SETTINGS;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.trackpicture.core.facts.RequestFacts;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.facts.TrackView;
 import org.trackpicture.core.ownership.ShardLog;
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
@@ -31,23 +39,40 @@ import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContacts;
 import org.trackpicture.server.metrics.FeedCounters;
+import org.trackpicture.server.outbox.RetryQueue;
 import org.trackpicture.server.report.SensorReport;
+import org.trackpicture.server.storage.SnapshotFile;
 
 class FeedSubmitterTest {
+  private static final int CAPACITY_BYTES = 1 << 20;
   private static final Request.Report ALERT =
       createReport("sensor", -10, new Description(null, null, null, "b-a-o-tbl"));
 
   private final FakePost post = new FakePost();
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final List<Result> lastResults = new ArrayList<>();
-  private final FeedSubmitter submitter =
-      new FeedSubmitter(
-          post,
-          post.fanOut.getLocalContacts()::isDropped,
-          SETTINGS,
-          Accuracy.NONE,
-          new FeedCounters("feed", "cot"),
-          channel.eventLoop());
+  @TempDir Path directory;
+  private RetryQueue retries;
+  private FeedSubmitter submitter;
+
+  @BeforeEach
+  void openQueue() {
+    retries =
+        new RetryQueue(
+            directory,
+            SETTINGS,
+            post,
+            post.fanOut.getLocalContacts(),
+            "revoked"::equals,
+            CAPACITY_BYTES);
+    submitter =
+        new FeedSubmitter(
+            retries,
+            SETTINGS.precision(),
+            Accuracy.NONE,
+            new FeedCounters("feed", "cot"),
+            channel.eventLoop());
+  }
 
   /** Up to three sources report, name, alert, cancel and drop, ten seconds apart. */
   @Test
@@ -66,7 +91,7 @@ class FeedSubmitterTest {
         assertThat(actual.attributes().view())
             .as("seed %d: %s", seed, requests)
             .isEqualTo(expected.attributes().view());
-        // The owner keeps its reporting source, whereas a retry has the latest position of any.
+        // The owner's choice between sources also depends on the reports that a retry omits.
         if (actual.attributes().source().equals(expected.attributes().source())) {
           assertThat(actual.observation()).as("seed %d", seed).isEqualTo(expected.observation());
         }
@@ -124,13 +149,15 @@ class FeedSubmitterTest {
   void reportIsRetriedOnlyIfItFollowsTheDropOfItsLocalContact() {
     post.fanOut.startThread(post);
     LocalContacts contacts = post.fanOut.getLocalContacts();
-    Result refusal = new Result.Refused(RefusalReason.OWNER_UNREACHABLE, "");
     refuseRequests(ALERT);
-    contacts.addResults(
-        List.of(ALERT, new Request.Drop("u", 1, new Origin("watch", NOW_MILLIS))),
-        List.of(refusal, refusal));
-    FakePost.waitUntil(() -> contacts.isDropped("u", RequestFacts.createFacts(ALERT, SETTINGS)));
-
+    contacts.addAcceptedRequests(List.of(ALERT));
+    FakePost.waitUntil(() -> contacts.findContact("u") != null);
+    Request.Drop drop = new Request.Drop("u", 1, new Origin("watch", NOW_MILLIS));
+    assertThat(
+            contacts
+                .tryRemoval(drop.addShownAlerts(contacts.findContact("u").unsavedAlerts()))
+                .join())
+        .isTrue();
     assertThat(retryRequests()).isEmpty();
     assertThat(lastResults).singleElement().isInstanceOf(Result.Refused.class);
 
@@ -216,17 +243,112 @@ class FeedSubmitterTest {
   }
 
   @Test
-  void fullTableStillTakesAnAlert() {
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    for (int index = 0; index < RetryTable.MAX_ENTRY_COUNT + 10; index++) {
+  void fullTableEvictsNoAlertAndRetriesItFirst() {
+    refuseRequests(createPosition("sensor", -11, null), ALERT);
+    for (int index = 0; index < 5_000; index++) {
       submitter.submitRequest(
           "alpha", new Request.Naming("t" + index, "radar", "A", NOW_MILLIS), lastResults::add);
     }
+    flushBatch();
+    int evictedCount = lastResults.size();
+    assertThat(evictedCount).isBetween(1, 4_000);
+
+    assertThat(retryRequests())
+        .hasSize(5_002 - evictedCount)
+        .startsWith(createPosition("sensor", -11, null), ALERT);
+  }
+
+  @Test
+  void emergencyIsSavedWhateverTheOwnerMakesOfALaterPosition() {
+    Request tooOld = createPosition("sensor", -3_590, null);
+    Request alert = createReport("sensor", -3_600, ALERT.description());
+    refuseRequests(alert, tooOld);
+    assertThat(sequenceRequests(retryRequests()).attributes().isAlert()).isTrue();
+
+    // A position in whole seconds that precedes another source's can be an echo.
+    Description unit = new Description(null, null, null, "a-f-G");
+    refuseRequests(ALERT, createReport("sensor", -9, unit));
+    List<Request> requests = new ArrayList<>(List.of(createReport("radar", -1, unit)));
+    requests.addAll(retryRequests());
+    assertThat(sequenceRequests(requests).attributes().isAlert()).isTrue();
+  }
+
+  /** Each report is its latitude and, after a slash, its accuracy in metres. */
+  @ParameterizedTest
+  @CsvSource({
+    "54.001 54.002 54.003 54.004 54.005 58, 54.005",
+    "55 55.001 55.002 55.003 55.004 55.005, 55.005",
+    "54.001 54.003 54.03/3000 54.031/3000 54.032/3000 54.033/3000, 54.003"
+  })
+  void ownerJudgesEachPositionWithThoseBeforeIt(String reports, double expectedLatitude) {
+    int second = -50;
+    for (String report : reports.split(" ", -1)) {
+      String[] values = (report + "/10").split("/", -1);
+      refuseRequests(
+          createFix(second++, Double.parseDouble(values[0]), Double.parseDouble(values[1])));
+    }
+    List<Request> requests = new ArrayList<>(List.of(createFix(-51, 54, 10)));
+    requests.addAll(retryRequests());
+
+    assertThat(requests).hasSizeLessThan(7);
+    assertThat(SETTINGS.precision().toDegrees(sequenceRequests(requests).observation().latitude()))
+        .isCloseTo(expectedLatitude, within(0.0002));
+  }
+
+  @Test
+  void newRequestFollowsThePendingOnesOfItsTrack() {
     refuseRequests(ALERT);
-    assertThat(lastResults).hasSize(10);
-    List<Request> retries = retryRequests();
-    assertThat(retries.size()).isEqualTo(RetryTable.MAX_ENTRY_COUNT + 1);
-    assertThat(retries.get(0)).isEqualTo(ALERT);
+    post.refusalReason = null;
+    post.unreachableShard = -1;
+    post.requests.clear();
+    submitRequest(createPosition("sensor", 0, null));
+
+    assertThat(post.requests).containsExactly(ALERT, createPosition("sensor", 0, null));
+  }
+
+  @Test
+  void crashLosesNoAlertOrCancellationEvenIfTheDiskIsFull() throws Exception {
+    Path crashed = Files.createDirectory(directory.resolve("crashed"));
+    Files.createDirectories(directory.resolve("retries-urgent.tmp/obstacle"));
+    Request cancellation = createWithdrawal("other", -5, false);
+    post.resultGate = new CompletableFuture<>();
+    submitRequest(ALERT);
+    submitRequest(cancellation);
+    Path copy = directory.resolve("retries-urgent.copy");
+    FakePost.waitUntil(() -> SnapshotFile.readRecords(copy, reader -> 1).size() == 2);
+    Files.copy(copy, crashed.resolve(copy.getFileName()));
+
+    retries.close();
+    post.resultGate = CompletableFuture.completedFuture(true);
+    directory = crashed;
+    openQueue();
+    assertThat(retryRequests()).containsExactly(ALERT, cancellation);
+
+    retries.close();
+    openQueue();
+    assertThat(retryRequests()).isEmpty();
+  }
+
+  @Test
+  void receiptByAWrongClockIsCorrected() {
+    post.state = PostStatus.State.RECOVERING;
+    post.refusalReason = RefusalReason.RECOVERING;
+    post.nowMillis = NOW_MILLIS + 600_000;
+    submitRequest(ALERT.withReceipt(new Receipt(Receipt.Channel.COT, post.nowMillis)));
+    post.nowMillis = NOW_MILLIS;
+    post.state = PostStatus.State.CONNECTED;
+
+    assertThat(retryRequests())
+        .containsExactly(ALERT.withReceipt(new Receipt(Receipt.Channel.COT, NOW_MILLIS)));
+  }
+
+  @Test
+  void requestOfARevokedClientIsNotRetried() {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitter.submitRequest("revoked", createWithdrawal("revoked", 0, true), lastResults::add);
+    flushBatch();
+
+    assertThat(retryRequests()).isEmpty();
   }
 
   @Test
@@ -246,6 +368,7 @@ class FeedSubmitterTest {
 
   @AfterEach
   void closePost() {
+    retries.close();
     post.close();
   }
 
@@ -281,6 +404,22 @@ class FeedSubmitterTest {
                     .toRequest(Precision.STANDARD, source));
   }
 
+  private static Request createFix(int second, double latitude, double errorMetres) {
+    Quality quality =
+        Quality.NONE.withAccuracy(new Accuracy(errorMetres, Double.NaN, Double.NaN, Double.NaN));
+    return new SensorReport(
+            "u",
+            NOW_MILLIS + second * 1_000L,
+            latitude,
+            18,
+            0,
+            0,
+            0,
+            new Description(Domain.LAND, null, null, null),
+            quality)
+        .toRequest(Precision.STANDARD, "sensor");
+  }
+
   private static Request createWithdrawal(String source, int second, boolean drops) {
     long timeMillis = NOW_MILLIS + second * 1_000L;
     return new Request.Withdrawal("u", source, timeMillis, drops)
@@ -297,6 +436,8 @@ class FeedSubmitterTest {
 
   private void refuseRequests(Request... requests) {
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    post.state = PostStatus.State.CUT_OFF;
+    post.unreachableShard = SETTINGS.shardMap().getShard("u");
     List.of(requests).forEach(this::submitRequest);
   }
 
@@ -308,7 +449,8 @@ class FeedSubmitterTest {
   private List<Request> retryRequests() {
     post.refusalReason = null;
     post.requests.clear();
-    submitter.retryRequests();
+    post.unreachableShard = -1;
+    retries.retryRequests(channel.eventLoop());
     flushBatch();
     return List.copyOf(post.requests);
   }

@@ -23,7 +23,7 @@ class TakContactsTest {
 
   @Test
   void markerShowsTheContactUntilASavedStateCoversIt() {
-    assertThat(encodeContact(viewer, createReport("a-f-G", 5), saved, false))
+    assertThat(encodeContact(viewer, createReport("a-f-G", 5), saved))
         .contains(
             "uid='marker'",
             "time='2027-01-15T08:00:05.000Z'",
@@ -39,7 +39,7 @@ class TakContactsTest {
 
   @Test
   void echoOfAContactIsNoReportButAPersonsMoveIs() {
-    String event = encodeContact(viewer, createReport("a-f-G", 5), saved, false);
+    String event = encodeContact(viewer, createReport("a-f-G", 5), saved);
     RecordingSink sink = new RecordingSink(FeedProtocol.COT);
     CotDecoder decoder = new CotDecoder("cluster");
     decoder.decodeMessage(event, "relay", FakePost.NOW_MILLIS + 5_000, sink);
@@ -50,7 +50,7 @@ class TakContactsTest {
 
   @Test
   void firstPictureOmitsTheOlderPositionOfAContact() {
-    contactsById.put("marker", createContact(createReport("a-f-G", 5), true, false));
+    contactsById.put("marker", createContact(createReport("a-f-G", 5), true));
     captureOutput(
         0,
         (context, output) ->
@@ -62,39 +62,20 @@ class TakContactsTest {
     Request.Report alert = createReport("b-a-o-tbl", 5);
     TakSession author = openSession("alpha");
     author.onRequest(alert);
-    assertThat(encodeContact(author, alert, null, false)).isEmpty();
-    assertThat(encodeContact(viewer, alert, null, false))
+    assertThat(encodeContact(author, alert, null)).isEmpty();
+    assertThat(encodeContact(viewer, alert, null))
         .contains("<emergency type='911 Alert'", "unsaved");
     assertThat(encodeContactEnd(viewer, null)).containsSubsequence("b-a-o-can", "__forcedelete");
     assertThat(encodeContactEnd(author, null)).doesNotContain("__forcedelete");
   }
 
-  @Test
-  void detachedContactIsALabelledMarkBesideTheSavedTrack() {
-    Request.Report report = createReport("a-f-G", 5);
-    encodeContact(viewer, report, saved, false);
-    assertThat(encodeContact(viewer, report, saved, true))
-        .containsSubsequence(
-            "uid='marker'",
-            "08:00:01.000Z",
-            "uid='marker-unsaved'",
-            "08:00:05.000Z",
-            "callsign='A (unsaved)'");
-    assertThat(encodeContactEnd(viewer, saved))
-        .contains("<link uid='marker-unsaved'", "__forcedelete")
-        .containsOnlyOnce("<event");
-  }
-
   private static String encodeContact(
-      TakSession session, Request.Report report, TrackState savedState, boolean isDetached) {
+      TakSession session, Request.Report report, TrackState savedState) {
     return captureOutput(
         0,
         (context, output) ->
             session.encodeContact(
-                createContact(report, savedState != null, isDetached),
-                savedState,
-                context,
-                output));
+                createContact(report, savedState != null), savedState, context, output));
   }
 
   private static String encodeContactEnd(TakSession session, TrackState savedState) {
@@ -102,11 +83,9 @@ class TakContactsTest {
         0, (context, output) -> session.encodeContactEnd("marker", savedState, context, output));
   }
 
-  private static LocalContact createContact(
-      Request.Report report, boolean isKnown, boolean isDetached) {
+  private static LocalContact createContact(Request.Report report, boolean isKnown) {
     TrackState state = FakePost.joinRequests(null, report);
-    return new LocalContact(
-        state, isKnown, isDetached, FakePost.NOW_MILLIS, state.attributes().alerts());
+    return new LocalContact(state, isKnown, true, FakePost.NOW_MILLIS, state.attributes().alerts());
   }
 
   private static Request.Report createReport(String type, int second) {

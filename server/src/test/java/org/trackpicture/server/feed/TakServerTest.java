@@ -100,7 +100,8 @@ class TakServerTest {
                   post.fanOut,
                   new AccessControl(token -> null, auditLog),
                   new PostMetrics(
-                      post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of()))));
+                      post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of())),
+                  post.openRetryQueue(directory)));
     }
   }
 

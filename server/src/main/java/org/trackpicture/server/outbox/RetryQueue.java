@@ -1,0 +1,274 @@
+package org.trackpicture.server.outbox;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.server.fanout.LocalContacts;
+import org.trackpicture.server.post.PostHandle;
+import org.trackpicture.server.post.Refusals;
+import org.trackpicture.server.storage.SnapshotFile;
+import org.trackpicture.server.task.TaskErrors;
+
+/**
+ * Submits the requests that a post has accepted until each has a final result, also across a
+ * restart. An owner gets them unchanged and in each track's order, so an outage changes only when
+ * they are saved. Thread-safe.
+ */
+public final class RetryQueue implements AutoCloseable {
+  public static final long RETRY_INTERVAL_MILLIS = 1_000;
+
+  private static final String FILE_NAME = "retries";
+  private static final String URGENT_FILE_NAME = "retries-urgent";
+  private static final long FILE_INTERVAL_MILLIS = 1_000;
+  private static final int HEAP_DIVISOR = 24;
+  private static final int MAX_BATCH_COUNT = 2_000;
+
+  /** A client of their own gives urgent tracks a share that no feed's backlog takes. */
+  private static final String URGENT_CLIENT_ID = "urgent retries";
+
+  private final ClusterSettings settings;
+  private final PostHandle post;
+  private final LocalContacts contacts;
+  private final Predicate<String> isRevoked;
+  private final RetryTable table;
+  private final AtomicLong sequenceNumber = new AtomicLong();
+  private final AtomicBoolean isWriteRequested = new AtomicBoolean();
+  private final SnapshotFile urgentFile;
+  private final SnapshotFile otherFile;
+
+  /** Reads the requests that an earlier process has left in {@code directory}. */
+  public RetryQueue(
+      Path directory,
+      ClusterSettings settings,
+      PostHandle post,
+      LocalContacts contacts,
+      Predicate<String> isRevoked) {
+    this(
+        directory,
+        settings,
+        post,
+        contacts,
+        isRevoked,
+        Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+  }
+
+  public RetryQueue(
+      Path directory,
+      ClusterSettings settings,
+      PostHandle post,
+      LocalContacts contacts,
+      Predicate<String> isRevoked,
+      long capacityBytes) {
+    this.settings = settings;
+    this.post = post;
+    this.contacts = contacts;
+    this.isRevoked = isRevoked;
+    table = new RetryTable(settings.precision(), capacityBytes);
+    Path urgentPath = directory.resolve(URGENT_FILE_NAME);
+    Path otherPath = directory.resolve(FILE_NAME);
+    restoreRequests(urgentPath, SnapshotFile.getCopyPath(urgentPath), otherPath);
+    urgentFile = openFile(urgentPath, 0, true).addPreallocatedCopy();
+    otherFile = openFile(otherPath, FILE_INTERVAL_MILLIS, false);
+  }
+
+  /**
+   * Returns {@code request} for {@link #submitRequests}. An alert or a removal is stored now, since
+   * its first result can take 5 s.
+   */
+  public PendingRequest acceptRequest(
+      String clientId, Request request, PendingRequest.Listener listener) {
+    PendingRequest pending =
+        new PendingRequest(sequenceNumber.incrementAndGet(), clientId, request, listener);
+    pending.isInFlight = true;
+    if (pending.isEvent()) {
+      pending.acceptedAt = ProvisionalTime.readTime(post);
+      table.addRequest(pending);
+    }
+    return pending;
+  }
+
+  /** Makes the first attempt, after the earlier requests of these tracks. */
+  public void submitRequests(String clientId, List<PendingRequest> requests, Executor executor) {
+    ProvisionalTime acceptedAt = ProvisionalTime.readTime(post);
+    if (acceptedAt != null) {
+      requests.stream()
+          .filter(pending -> !pending.isEvent())
+          .forEach(pending -> pending.acceptedAt = acceptedAt);
+    }
+    if (table.isEmpty()) {
+      startAttempt(clientId, requests, executor);
+      return;
+    }
+    PostStatus status = post.getStatus();
+    List<PendingRequest> ordered = new ArrayList<>();
+    for (PendingRequest pending : requests) {
+      String trackId = pending.request.trackId();
+      if (mayReachOwner(status, trackId)) {
+        table.reviewRequests(trackId, this::findObsolete);
+        // A full link must not get each report twice.
+        ordered.addAll(takeRetries(trackId, earlier -> !RetryTable.isOverloaded(earlier)));
+      }
+      ordered.add(pending);
+    }
+    startAttempt(clientId, ordered, executor);
+  }
+
+  /** Stores a removal that the post has applied to a local contact. Completes after the write. */
+  CompletableFuture<?> addRemoval(String clientId, Request removal) {
+    table.onResult(
+        acceptRequest(clientId, removal, PendingRequest.Listener.NONE), new Result.Unknown(), true);
+    return urgentFile.writeNow();
+  }
+
+  /** Submits what an owner can now get, the urgent tracks first. */
+  public void retryRequests(Executor executor) {
+    retryTracks(true, executor);
+    retryTracks(false, executor);
+  }
+
+  @Override
+  public void close() {
+    urgentFile.close();
+    otherFile.close();
+  }
+
+  private void retryTracks(boolean isUrgent, Executor executor) {
+    PostStatus status = post.getStatus();
+    Map<String, List<PendingRequest>> batchesByClientId = new LinkedHashMap<>();
+    for (String trackId : table.getTrackIds(isUrgent)) {
+      table.reviewRequests(trackId, this::findObsolete);
+      List<PendingRequest> requests =
+          mayReachOwner(status, trackId) ? takeRetries(trackId, pending -> true) : List.of();
+      if (!requests.isEmpty()) {
+        String clientId = isUrgent ? URGENT_CLIENT_ID : requests.get(0).clientId;
+        List<PendingRequest> batch =
+            batchesByClientId.computeIfAbsent(clientId, id -> new ArrayList<>());
+        batch.addAll(requests);
+        if (batch.size() >= MAX_BATCH_COUNT) {
+          batchesByClientId.remove(clientId);
+          startAttempt(clientId, batch, executor);
+        }
+      }
+    }
+    batchesByClientId.forEach((clientId, batch) -> startAttempt(clientId, batch, executor));
+  }
+
+  private boolean mayReachOwner(PostStatus status, String trackId) {
+    return Refusals.mayReachOwner(status, settings.shardMap().getShard(trackId));
+  }
+
+  private List<PendingRequest> takeRetries(String trackId, Predicate<PendingRequest> filter) {
+    List<PendingRequest> requests = table.takeRequests(trackId, filter);
+    requests.forEach(pending -> pending.listener.onRetry());
+    return requests;
+  }
+
+  /**
+   * Returns the requests of revoked clients and of a dropped contact. An alert that outlasts the
+   * drop still needs the positions. Also corrects the times of {@code requests}.
+   */
+  private List<PendingRequest> findObsolete(List<PendingRequest> requests) {
+    List<PendingRequest> obsolete = new ArrayList<>();
+    boolean keepsAlert = false;
+    for (PendingRequest pending : requests) {
+      pending.correctTimes(post, settings.precision());
+      if (isRevoked.test(pending.clientId) || contacts.isDropped(pending.request)) {
+        obsolete.add(pending);
+      } else {
+        keepsAlert |= pending.isAlert();
+      }
+    }
+    if (keepsAlert) {
+      obsolete.removeIf(pending -> !isRevoked.test(pending.clientId));
+    }
+    return obsolete;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void startAttempt(String clientId, List<PendingRequest> requests, Executor executor) {
+    post.submitRequests(clientId, requests.stream().map(pending -> pending.request).toList())
+        .thenAcceptAsync(
+            results -> {
+              for (int index = 0; index < requests.size(); index++) {
+                PendingRequest pending = requests.get(index);
+                Result result = results.get(index);
+                TaskErrors.runTask(() -> onResult(pending, result));
+              }
+            },
+            executor);
+  }
+
+  private void onResult(PendingRequest pending, Result result) {
+    pending.listener.onResult(result);
+    boolean needsRetry = needsRetry(pending, result);
+    if (!needsRetry && table.isEmpty()) {
+      pending.lastResult = result;
+      pending.finishRequest();
+      return;
+    }
+    table.onResult(pending, result, needsRetry);
+    if (needsRetry && pending.isAlertOrCancellation() && !isWriteRequested.getAndSet(true)) {
+      var unused = urgentFile.writeNow().thenRun(() -> isWriteRequested.set(false));
+    }
+  }
+
+  private boolean needsRetry(PendingRequest pending, Result result) {
+    if (!(result instanceof Result.Refused refused)) {
+      return Refusals.needsRetry(result);
+    }
+    if (Refusals.isTransient(refused.reason())) {
+      // An owner would refuse a time in the future now, but accept it after the outage.
+      return pending.acceptedAt != null
+          || pending.isEvent()
+          || !(pending.request instanceof Request.Report report)
+          || !settings.isObservedAfter(report.observation(), post.getClusterTimeMillis());
+    }
+    // A name is invalid until its track exists, which a pending report can bring about.
+    return refused.reason() == RefusalReason.INVALID
+        && pending.request instanceof Request.Naming
+        && table.containsReport(pending.request.trackId());
+  }
+
+  private SnapshotFile openFile(Path path, long minIntervalMillis, boolean isUrgent) {
+    return new SnapshotFile(
+        path,
+        minIntervalMillis,
+        () -> table.getChangeCount(isUrgent),
+        consumer ->
+            table.copyRequests(
+                isUrgent, pending -> consumer.accept(ByteWriter.encode(pending::writeTo))));
+  }
+
+  /** A request can be in several files, or be saved already. Its repetition changes nothing. */
+  private void restoreRequests(Path... paths) {
+    List<PendingRequest> stored =
+        Stream.of(paths)
+            .flatMap(path -> SnapshotFile.readRecords(path, PendingRequest::readFrom).stream())
+            .sorted(Comparator.comparingLong(pending -> pending.sequenceNumber))
+            .toList();
+    for (PendingRequest pending : stored) {
+      sequenceNumber.set(pending.sequenceNumber);
+      table.addRequest(pending);
+    }
+    contacts.addAcceptedRequests(
+        stored.stream()
+            .filter(pending -> !pending.isFinished)
+            .map(pending -> pending.request)
+            .toList());
+  }
+}

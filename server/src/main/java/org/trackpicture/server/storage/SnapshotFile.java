@@ -1,0 +1,133 @@
+package org.trackpicture.server.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.MalformedDataException;
+import org.trackpicture.server.config.ErrorMessages;
+
+/**
+ * Keeps a file equal to a table in memory. The file is a format number and the table's records,
+ * each with its length and its CRC-32C. A large table is written less often.
+ */
+public final class SnapshotFile implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotFile.class);
+  private static final int FORMAT = 1;
+
+  /** Encoding takes at most one part in this many of a processor. */
+  private static final int INTERVALS_PER_ENCODING = 20;
+
+  /** A file of this size is cheap to write at once, and to copy. */
+  private static final int SMALL_FILE_BYTES = 256 * 1024;
+
+  /** The table, which the file's threads read. */
+  public interface Table {
+    void encodeRecords(Consumer<byte[]> consumer);
+  }
+
+  private final Path path;
+  private final long minIntervalNanos;
+  private final LongSupplier changeCounter;
+  private final Table table;
+  private final List<PolledFile> files = new ArrayList<>();
+  private volatile boolean isClosing;
+  private byte[] contents = {};
+  private long encodedChangeCount = -1;
+  private long nextEncodingNanos = System.nanoTime();
+
+  /** {@code changeCounter} grows with each change of {@code table}. */
+  public SnapshotFile(Path path, long minIntervalMillis, LongSupplier changeCounter, Table table) {
+    this.path = path;
+    minIntervalNanos = minIntervalMillis * 1_000_000;
+    this.changeCounter = changeCounter;
+    this.table = table;
+    files.add(new PolledFile(path, this::encodeContents));
+  }
+
+  /** Also keeps the first records in a file that a full disk does not stop. */
+  public SnapshotFile addPreallocatedCopy() {
+    files.add(
+        PolledFile.createPreallocated(
+            getCopyPath(path),
+            () -> {
+              byte[] bytes = encodeContents();
+              return Arrays.copyOf(bytes, Math.min(bytes.length, SMALL_FILE_BYTES));
+            }));
+    return this;
+  }
+
+  public static Path getCopyPath(Path path) {
+    return path.resolveSibling(path.getFileName() + ".copy");
+  }
+
+  /** Returns the records before the first damaged one. Damage never stops a post's start. */
+  public static <T> List<T> readRecords(Path path, Function<ByteReader, T> decoder) {
+    List<T> records = new ArrayList<>();
+    try {
+      ByteReader reader =
+          new ByteReader(Files.exists(path) ? Files.readAllBytes(path) : new byte[0]);
+      if (reader.hasRemaining() && reader.readByte() != FORMAT) {
+        throw new MalformedDataException("the format is not " + FORMAT);
+      }
+      while (reader.hasRemaining() && reader.peekByte() != 0) {
+        byte[] bytes = reader.readBytes();
+        if (reader.readUnsigned() != computeChecksum(bytes)) {
+          throw new MalformedDataException("a checksum is wrong");
+        }
+        records.add(decoder.apply(new ByteReader(bytes)));
+      }
+    } catch (IOException | MalformedDataException exception) {
+      LOGGER.warn(
+          "only the first {} records of {} are readable: {}",
+          records.size(),
+          path,
+          ErrorMessages.describeError(exception));
+    }
+    return records;
+  }
+
+  /** Completes once the changes are written, have failed or have timed out. */
+  public CompletableFuture<?> writeNow() {
+    return CompletableFuture.allOf(
+        files.stream().map(PolledFile::writeNow).toArray(CompletableFuture<?>[]::new));
+  }
+
+  @Override
+  public void close() {
+    isClosing = true;
+    files.forEach(PolledFile::close);
+  }
+
+  private synchronized byte[] encodeContents() {
+    long changeCount = changeCounter.getAsLong();
+    long startNanos = System.nanoTime();
+    if (changeCount != encodedChangeCount && (isClosing || startNanos - nextEncodingNanos >= 0)) {
+      ByteWriter writer = new ByteWriter().writeByte(FORMAT);
+      table.encodeRecords(bytes -> writer.writeBytes(bytes).writeUnsigned(computeChecksum(bytes)));
+      contents = writer.toByteArray();
+      encodedChangeCount = changeCount;
+      long chargedNanos = contents.length > SMALL_FILE_BYTES ? System.nanoTime() - startNanos : 0;
+      nextEncodingNanos =
+          startNanos + Math.max(minIntervalNanos, INTERVALS_PER_ENCODING * chargedNanos);
+    }
+    return contents;
+  }
+
+  private static long computeChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return checksum.getValue();
+  }
+}
