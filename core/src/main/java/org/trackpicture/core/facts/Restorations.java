@@ -62,7 +62,27 @@ public final class Restorations {
         restoration.facts() == null
             ? null
             : joinStates(restoration, present, presentFacts, settings, clusterTimeMillis);
-    return joined != null && !joined.contents().equals(present);
+    return joined != null
+        && (!joined.contents().equals(present) || hasHiddenFacts(restoration, settings));
+  }
+
+  private static boolean hasHiddenFacts(Request.Restoration restoration, ClusterSettings settings) {
+    return !MemberState.expandFacts(null, restoration.state(), settings.precision())
+        .equals(restoration.facts());
+  }
+
+  /**
+   * Returns whether {@code earlier} carries a fact that {@code present} does not, even one without
+   * an effect on the view.
+   */
+  public static boolean carriesOtherFacts(
+      TrackState earlier, TrackState present, ClusterSettings settings) {
+    StoredFacts carried = earlier.attributes().facts();
+    if (carried.equals(present.attributes().facts())) {
+      return false;
+    }
+    TrackFacts presentFacts = deriveFacts(present, settings);
+    return !presentFacts.joinFacts(carried.facts().withPosition(null)).equals(presentFacts);
   }
 
   private static TrackFacts deriveFacts(@Nullable TrackState state, ClusterSettings settings) {

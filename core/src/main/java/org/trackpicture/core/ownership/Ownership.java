@@ -67,12 +67,19 @@ public final class Ownership {
   public void onGrant(Grant grant) {
     ShardMember member = members.get(grant.shard());
 
-    lostUpdateResubmitter.onGrant(grant, member.getStoredLog().getLog());
+    lostUpdateResubmitter.onGrant(grant, member.getStoredLog().getLog(), isLogRecovered(grant));
     member.onGrant(grant);
     reconfigurationsByShard.put(grant.shard(), factory.createReconfiguration(member, grant));
     roleConfirmation.onGrant(grant);
     groupMembers = members.stream().filter(other -> !other.getPartners().isEmpty()).toList();
     updatePartners();
+  }
+
+  /** A member of a recovery from disks holds the recovered log, or a copy of it. */
+  private boolean isLogRecovered(Grant grant) {
+    return grant.getMemberIds().contains(localPost.getPostId())
+        || (reconfigurationsByShard.containsKey(grant.shard())
+            && getRecovery(grant.shard()).isLogIncludedIn(grant));
   }
 
   private void updatePartners() {
@@ -163,17 +170,23 @@ public final class Ownership {
         .restoreRecord(type, reader, settings, factory.getObservationHistory()::addUndatedState);
   }
 
+  public void restorePendingRestorations(ByteReader reader) {
+    lostUpdateResubmitter.restoreRecord(reader);
+  }
+
   public List<Supplier<byte[]>> getCheckpointRecords() {
     // Until its batch ends, an owner's log holds working facts that no record would remove.
     members.stream()
         .map(ShardMember::getOwnerRole)
         .filter(Objects::nonNull)
         .forEach(OwnerRole::flushChanges);
-    return members.stream()
+    List<Supplier<byte[]>> records = new ArrayList<>(lostUpdateResubmitter.getCheckpointRecords());
+    members.stream()
         .map(ShardMember::getStoredLog)
         .filter(log -> log.getPosition().epoch() > 0)
         .map(StoredLog::getSnapshotRecord)
-        .toList();
+        .forEach(records::add);
+    return records;
   }
 
   ShardMember getMember(int receivedShard) {

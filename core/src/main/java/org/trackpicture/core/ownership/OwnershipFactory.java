@@ -95,7 +95,7 @@ public final class OwnershipFactory {
   }
 
   LostUpdateResubmitter createLostUpdateResubmitter(Consumer<Request> resubmitter) {
-    return new LostUpdateResubmitter(clock, settings.precision(), dissemination, resubmitter);
+    return new LostUpdateResubmitter(clock, settings.precision(), recordLog, membership, dissemination, resubmitter);
   }
 
   ObservationHistory getObservationHistory() {

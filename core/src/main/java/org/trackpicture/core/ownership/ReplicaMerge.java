@@ -1,5 +1,7 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.facts.ShardRecord;
+import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -77,7 +79,7 @@ final class ReplicaMerge {
    * @param baseIndex only posts with a higher index add their states; -1 in a forced recovery
    * @param isUnanimous whether this is the recovery after a fence, which must lose nothing that a
    *     survivor holds. It waits for every member without a timeout. All shards recover at once, so
-   *     a peer sends its state only if that is ahead of this post's replica.
+   *     a peer that is not ahead of this post's replica sends only its hidden facts.
    */
   void startMerge(ShardLog ownLog, int holderId, long baseIndex, boolean isUnanimous) {
     this.holderId = holderId;
@@ -110,8 +112,14 @@ final class ReplicaMerge {
     Consumer<byte[]> sender =
         bytes -> messenger.sendToMember(senderId, new ReplicaAnswer(shard, grant.epoch(), bytes));
     long watermark = dissemination.getWatermark(shard);
+    LogBatch ownSnapshot = ownLog.createSnapshot();
     if (Math.max(watermark, ownLog.getIndex()) <= query.knownIndex()) {
-      sender.accept(new byte[0]);
+      if (ownSnapshot.records().isEmpty()) {
+        sender.accept(new byte[0]);
+      } else {
+        // The asker's index can be that of a replica, which has no records.
+        tasks.addTask(() -> encodeAnswer(selectHiddenFacts(ownSnapshot)), sender);
+      }
       return;
     }
     LogBatch replica =
@@ -121,18 +129,34 @@ final class ReplicaMerge {
             dissemination.getTracks(shard),
             List.of(),
             List.of());
-    LogBatch ownSnapshot = ownLog.createSnapshot();
     tasks.addTask(
         () -> {
           log.applyBatch(replica);
           // An expired state must reach the receiver too, which can hold an older one of that
           // track.
           log.mergeSnapshot(ownSnapshot, state -> false);
-          return log.createSnapshot()
-              .withoutTables()
-              .compressBatch(new TrackEncoder(settings.precision()));
+          return encodeAnswer(log.createSnapshot());
         },
         sender);
+  }
+
+  private byte[] encodeAnswer(LogBatch snapshot) {
+    return snapshot.withoutTables().compressBatch(new TrackEncoder(settings.precision()));
+  }
+
+  /** Returns {@code snapshot} without the tracks that have no hidden facts. */
+  private static LogBatch selectHiddenFacts(LogBatch snapshot) {
+    Set<String> trackIds =
+        snapshot.records().stream()
+            .filter(ShardRecord.HiddenFacts.class::isInstance)
+            .map(record -> ((ShardRecord.HiddenFacts) record).trackId())
+            .collect(Collectors.toSet());
+    return new LogBatch(
+        snapshot.index(),
+        snapshot.versionFloor(),
+        snapshot.states().stream().filter(state -> trackIds.contains(state.id())).toList(),
+        snapshot.records(),
+        List.of());
   }
 
   void onAnswer(int senderId, ReplicaAnswer answer) {

@@ -52,6 +52,9 @@ final class ShardRecovery {
   private long memberAliveMillis;
   private boolean hasRecoveredLog;
 
+  /** Whether the last merge that asked this post started from at least this post's log. */
+  private boolean isLogIncluded;
+
   ShardRecovery(
       Clock clock,
       Messenger messenger,
@@ -173,7 +176,14 @@ final class ShardRecovery {
   }
 
   void onReplicaQuery(int senderId, ReplicaQuery query) {
-    factory.createReplicaMerge(grant).answerQuery(senderId, query, member.getStoredLog().getLog());
+    ShardLog log = member.getStoredLog().getLog();
+    isLogIncluded = query.knownIndex() < 0 || log.getIndex() <= query.knownIndex();
+    factory.createReplicaMerge(grant).answerQuery(senderId, query, log);
+  }
+
+  /** Returns whether {@code next} continues a recovery that lacks no entry of this post's log. */
+  boolean isLogIncludedIn(Grant next) {
+    return isLogIncluded && next.generation() == grant.generation() + 1;
   }
 
   void onSummary(int senderId, LogSummary summary) {

@@ -515,7 +515,7 @@ public final class Post {
                   || results.get(0) instanceof Result.Superseded)) {
             dissemination
                 .getRestorationTracker()
-                .recordAnswer(restoration.state(), clock.getMonotonicMillis());
+                .recordAnswer(restoration, clock.getMonotonicMillis());
           }
         });
   }
@@ -585,6 +585,7 @@ public final class Post {
             ownership.restoreRecord(type, reader);
         case OBSERVATION_HISTORY ->
             dissemination.getObservationHistory().addEntries(ByteBuffer.wrap(reader.readBytes()));
+        case PENDING_RESTORATIONS -> ownership.restorePendingRestorations(reader);
         case CLEAN_STOPS -> ownership.getCleanStops().restoreRecord(reader);
 
         case PICTURE, DISK_PROBE, LEGACY_WITNESSED_OPERATIONS, LEGACY_IMPLAUSIBLE_REPORTS -> {}

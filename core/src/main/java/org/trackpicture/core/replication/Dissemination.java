@@ -319,6 +319,10 @@ public final class Dissemination {
     changeListener = listener;
   }
 
+  public void setLostStateListener(LostStateListener listener) {
+    shown.setLostStateListener(listener);
+  }
+
   /** Returns the number of tracks and tombstones in the replica. */
   public int getEntryCount() {
     return replica.getEntryCount();

@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication;
 
+import org.trackpicture.core.replication.replica.ShardReplica;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,7 +19,7 @@ import org.trackpicture.core.track.TrackState;
  */
 public final class RestorationTracker {
   /** An answer holds only for one generation, because the next can have lost its effect. */
-  private record AnswerKey(TrackState state, int generation) {}
+  private record AnswerKey(Request.Restoration restoration, int generation) {}
 
   private final ClusterSettings settings;
   private final ClusterView view;
@@ -31,29 +32,33 @@ public final class RestorationTracker {
     this.replica = replica;
   }
 
-  /** Records that the restoration of {@code state} was answered as saved or superseded. */
-  public void recordAnswer(TrackState state, long nowMillis) {
-    answeredAtMillisByState.putIfAbsent(createKey(state), nowMillis);
+  /** Records that {@code restoration} was answered as saved or superseded. */
+  public void recordAnswer(Request.Restoration restoration, long nowMillis) {
+    answeredAtMillisByState.putIfAbsent(createKey(restoration), nowMillis);
   }
 
   public boolean needsRestoration(Request.Restoration restoration) {
     TrackState state = restoration.state();
     long timeMillis = view.getExpiryTime().getMillis(state);
-    return !isReplicaPastAnswer(state)
+    return !isReplicaPastAnswer(restoration)
         && Restorations.isMissing(restoration, replica.findState(state.id()), settings, timeMillis);
   }
 
   /** The margin covers the error of an as-of time. */
-  private boolean isReplicaPastAnswer(TrackState state) {
-    Long answeredAtMillis = answeredAtMillisByState.get(createKey(state));
+  private boolean isReplicaPastAnswer(Request.Restoration restoration) {
+    Long answeredAtMillis = answeredAtMillisByState.get(createKey(restoration));
     return answeredAtMillis != null
-        && replica.getShard(replica.getShardOf(state, null)).getAsOfMillis()
+        && getShard(restoration).getAsOfMillis()
             > answeredAtMillis + TimeBase.LAG_BOUND_MILLIS / 2;
   }
 
-  private AnswerKey createKey(TrackState state) {
-    long watermark = replica.getShard(replica.getShardOf(state, null)).getWatermark();
-    return new AnswerKey(state, Generations.getGeneration(watermark));
+  private AnswerKey createKey(Request.Restoration restoration) {
+    long watermark = getShard(restoration).getWatermark();
+    return new AnswerKey(restoration, Generations.getGeneration(watermark));
+  }
+
+  private ShardReplica getShard(Request.Restoration restoration) {
+    return replica.getShard(replica.getShardOf(restoration.state(), null));
   }
 
   void removeOldAnswers(long nowMillis) {

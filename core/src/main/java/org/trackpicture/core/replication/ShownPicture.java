@@ -26,7 +26,7 @@ import org.trackpicture.core.track.TrackState;
 /**
  * Decides what the {@link PictureListener} sees of the replica. It withholds shards that have not
  * caught up, and it retains a state of an earlier generation while the owner's state is older or
- * lacks an operator's decision.
+ * lacks a part of it.
  */
 final class ShownPicture {
   private static final long RESUBMIT_INTERVAL_MILLIS = 5_000;
@@ -43,6 +43,7 @@ final class ShownPicture {
   /** For each retained state that hides a state as recent: its shard's as-of time before that. */
   private final Map<String, Long> hiddenAsOfMillisById = new HashMap<>();
 
+  private LostStateListener lostStateListener = (shard, generation, state) -> {};
   private long nextResubmitMillis;
   private boolean hasChanged;
 
@@ -60,6 +61,10 @@ final class ShownPicture {
     this.listener = listener;
     this.resubmitter = resubmitter;
     isReleased = new boolean[settings.getShardCount()];
+  }
+
+  void setLostStateListener(LostStateListener lostStateListener) {
+    this.lostStateListener = lostStateListener;
   }
 
   boolean isWithheld(int shard) {
@@ -158,9 +163,12 @@ final class ShownPicture {
   /** Shows {@code shard} from now on. */
   void releaseShard(int shard, Replica replica) {
     // A state can have been retained only because cluster time was not yet verified.
-    retainedById
-        .values()
-        .removeIf(retained -> getShard(retained) == shard && isObsolete(retained, replica));
+    for (TrackState retained : getRetainedStates()) {
+      if (getShard(retained) == shard && isObsolete(retained, replica)) {
+        retainedById.remove(retained.id());
+        reportIfLost(retained, replica.findState(retained.id()));
+      }
+    }
     isReleased[shard] = true;
     hasChanged = true;
     getLiveTracks(shard, replica).forEach(listener::onTrack);
@@ -171,7 +179,22 @@ final class ShownPicture {
 
   private boolean isObsolete(TrackState retained, Replica replica) {
     TrackState ownerState = replica.findState(retained.id());
-    return mergeStates(retained, ownerState) == null && canReplace(ownerState, retained);
+    return !lacksShownPart(ownerState, retained) && canReplace(ownerState, retained);
+  }
+
+  /** Call it for each state of an earlier generation that is discarded without an answer. */
+  private void reportIfLost(TrackState earlier, @Nullable TrackState ownerState) {
+    if (ownerState != null
+        && isOfLaterGeneration(ownerState, earlier)
+        && (mergeStates(earlier, ownerState) != null
+            || Restorations.carriesOtherFacts(earlier, ownerState, settings))) {
+      lostStateListener.onLostState(
+          getShard(earlier), Generations.getGeneration(ownerState.version()), earlier);
+    }
+  }
+
+  private static boolean isOfLaterGeneration(TrackState state, TrackState other) {
+    return Generations.getGeneration(state.version()) > Generations.getGeneration(other.version());
   }
 
   /** The owner accepts no restoration past the retention, so its state can stay older for ever. */
@@ -196,17 +219,21 @@ final class ShownPicture {
       Replica replica, ReplicaEntry entry, TrackState state, @Nullable TrackState previous) {
     TrackState retained = retainedById.isEmpty() ? null : retainedById.get(state.id());
     if (retained != null) {
+      if (previous != null) {
+        reportIfLost(previous, state);
+      }
       if (isBehind(state, retained)) {
         hideState(state, retained, replica.getShard(entry.shard));
         return;
       }
       retainedById.remove(state.id());
-    } else if (previous != null
-        && Generations.getGeneration(previous.version())
-            < Generations.getGeneration(state.version())
-        && isBehind(state, previous)) {
-      hideState(state, previous, replica.getShard(entry.shard));
-      return;
+      reportIfLost(retained, state);
+    } else if (previous != null && isOfLaterGeneration(state, previous)) {
+      if (isBehind(state, previous)) {
+        hideState(state, previous, replica.getShard(entry.shard));
+        return;
+      }
+      reportIfLost(previous, state);
     } else if (previous == null && state.dropped()) {
       if (isReleased[entry.shard]) {
         listener.onUnknownTrackDropped(state);
@@ -220,10 +247,15 @@ final class ShownPicture {
   }
 
   void onMissingFromGeneration(int shard, TrackState state, long watermark) {
-    if ((state.dropped() && isTooOld(state)) || retainedById.containsKey(state.id())) {
+    if (state.dropped() && isTooOld(state)) {
       return;
     }
-    if (isTooOld(state)) {
+    TrackState retained = retainedById.get(state.id());
+    if (retained != null) {
+      if (!retained.equals(state)) {
+        lostStateListener.onLostState(shard, Generations.getGeneration(watermark), state);
+      }
+    } else if (isTooOld(state)) {
       showState(shard, createGenerationTombstone(state, watermark));
     } else {
       retainState(state);
@@ -240,13 +272,21 @@ final class ShownPicture {
         state, Generations.moveToGeneration(0, Generations.getGeneration(watermark)));
   }
 
-  /** A missing sensor label does not hold back a later position: a drop can have removed it. */
   private boolean isBehind(TrackState state, TrackState shown) {
-    TrackState merged = mergeStates(shown, state);
-    return isOlder(state, shown)
-        || (merged != null
-            && (!isOlder(shown, state)
-                || !merged.attributes().decisions().equals(state.attributes().decisions())));
+    return isOlder(state, shown) || lacksShownPart(state, shown);
+  }
+
+  /**
+   * The owner's hidden facts can outweigh a sensor's statement, and the previous process can then
+   * have shown {@code ownerState}. In a withheld shard, such a statement hides no later position.
+   */
+  private boolean lacksShownPart(@Nullable TrackState ownerState, TrackState shown) {
+    TrackState merged = mergeStates(shown, ownerState);
+    return merged != null
+        && (ownerState == null
+            || isReleased[getShard(shown)]
+            || !isOlder(shown, ownerState)
+            || !merged.attributes().decisions().equals(ownerState.attributes().decisions()));
   }
 
   private @Nullable TrackState mergeStates(TrackState shown, @Nullable TrackState ownerState) {

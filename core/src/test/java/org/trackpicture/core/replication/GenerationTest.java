@@ -54,7 +54,7 @@ class GenerationTest {
     recoverWithout(() -> cluster.saveDrop("track"));
     assertThat(ahead.getLiveTracks()).isEmpty();
 
-    TrackState retained = ((Request.Restoration) ahead.resubmittedRequests.get(0)).state();
+    Request.Restoration retained = (Request.Restoration) ahead.resubmittedRequests.get(0);
     ahead
         .dissemination
         .getRestorationTracker()
