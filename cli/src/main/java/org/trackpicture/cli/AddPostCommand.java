@@ -84,6 +84,7 @@ final class AddPostCommand implements Callable<Integer> {
     ClusterDirectory directory = RosterClient.openDirectory(connection);
     TrackPictureClient client = connection.createAdminClient();
     Roster roster = RosterClient.fetchRoster(client);
+    directory.checkSameCluster(roster);
     PostSpec post =
         RosterFile.parsePostOptions(
             getPostKeys(),

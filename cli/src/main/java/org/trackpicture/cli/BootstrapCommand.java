@@ -14,7 +14,8 @@ import picocli.CommandLine.Mixin;
     name = "bootstrap",
     description = {
       "Start a new cluster, once, and wait until every shard has an owner.",
-      "It waits until over half of the posts run, and is refused if one of them has been part of a running cluster."
+      "It waits until over half of the posts and enough voters run: 3 of 3, 4 of 5, or 13 of 24.",
+      "It is refused if one of them, or --cluster, records an earlier start."
     })
 final class BootstrapCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
@@ -22,6 +23,10 @@ final class BootstrapCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException, InterruptedException {
+    // Posts that were reinstalled from their first bundles cannot know of the first start.
+    if (connection.findAuthorityDirectory() != null) {
+      RosterClient.openDirectory(connection).checkUnstarted();
+    }
     TrackPictureClient client = connection.createClient();
     shardWait.retryWhile(
         client::getStatus, exception -> !(exception instanceof ApiException), "a post");

@@ -43,6 +43,6 @@ final class DrainPostCommand implements Callable<Integer> {
 
   private boolean hasRole(JsonNode shard) {
     return name.equals(shard.path("owner").textValue())
-        || name.equals(shard.path("standby").textValue());
+        || shard.path("standbys").valueStream().map(JsonNode::textValue).anyMatch(name::equals);
   }
 }

@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "drop-source",
-    description = "Drop every track of a source. Stop or revoke the source first.")
+    description = "Drop every track that only this source has described. Stop or revoke the source first.")
 final class DropSourceCommand implements Callable<Integer> {
   private static final int MAX_IDLE_SECONDS = 10;
 
@@ -27,6 +27,7 @@ final class DropSourceCommand implements Callable<Integer> {
     TrackPictureClient client = connection.createPictureClient();
     long totalCount = 0;
     long initialCount = -1;
+    long minRemainingCount = Long.MAX_VALUE;
     int idleSeconds = 0;
     while (true) {
       JsonNode answer = client.sendAdminRequest("drop-source", Map.of("source", source));
@@ -34,7 +35,8 @@ final class DropSourceCommand implements Callable<Integer> {
       long remainingCount = answer.path("remaining_count").asLong();
       initialCount = initialCount < 0 ? droppedCount + remainingCount : initialCount;
       totalCount += droppedCount;
-      idleSeconds = droppedCount == 0 ? idleSeconds + 1 : 0;
+      idleSeconds = droppedCount == 0 && remainingCount >= minRemainingCount ? idleSeconds + 1 : 0;
+      minRemainingCount = Math.min(minRemainingCount, remainingCount);
       // A source that still reports would keep the loop running.
       if (remainingCount == 0 || totalCount >= initialCount || idleSeconds > MAX_IDLE_SECONDS) {
         System.out.println(

@@ -17,8 +17,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "force-recover",
     description = {
-      "Restart shards whose owner and standby are both destroyed, from the newest state that a reachable post holds.",
-      "Saved updates that only those two posts held are lost unless one of them returns."
+      "Restart shards that have fewer than two disks of their group left, from all that the reachable posts hold.",
+      "Saved updates that only other posts hold are missing until one of those returns."
     })
 final class ForceRecoverCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
@@ -66,13 +66,13 @@ final class ForceRecoverCommand implements Callable<Integer> {
   }
 
   TextTable formatStoppedShards(JsonNode allShards) {
-    TextTable table = new TextTable("SHARD", "OWNER", "STANDBY", "TRACKS");
+    TextTable table = new TextTable("SHARD", "OWNER", "STANDBYS", "TRACKS");
     for (JsonNode shard : allShards) {
       if (isSelectedAndStopped(shard)) {
         table.addRow(
             shard.path("shard").asText(),
             shard.path("owner").asText("-"),
-            shard.path("standby").asText("-"),
+            StatusCommand.describeStandbys(shard),
             StatusCommand.describeTrackCount(shard));
       }
     }

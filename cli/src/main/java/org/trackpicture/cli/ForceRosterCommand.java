@@ -44,6 +44,7 @@ final class ForceRosterCommand implements Callable<Integer> {
     RosterClient.changeRoster(connection, client, "force-roster", body);
     shardWait.waitUntilAllShardsSave(
         client, "have no owner; they wait until every survivor is reachable");
+    LostRevocations.repeatRevocations(connection);
     return 0;
   }
 }

@@ -43,6 +43,7 @@ final class RestoreCommand implements Callable<Integer> {
       RosterClient.changeRoster(connection, client, "restore", body);
       shardWait.waitUntilAllShardsSave(
           client, "have no owner; they wait until every post that took part is reachable");
+      LostRevocations.repeatRevocations(connection);
     }
     return 0;
   }

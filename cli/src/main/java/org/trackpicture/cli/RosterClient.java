@@ -66,7 +66,7 @@ final class RosterClient {
     if (directory != null) {
       try {
         updateBundles(new ClusterDirectory(directory), client);
-      } catch (IOException exception) {
+      } catch (IOException | ConfigException exception) {
         // The command can have retired the connected post, or revoked the caller's own token.
         System.err.println(
             "Warning: the bundles in "

@@ -162,7 +162,7 @@ final class StatusCommand implements Callable<Integer> {
         : "protocol " + getText(post, "protocol_version");
   }
 
-  private static String describeStandbys(JsonNode shard) {
+  static String describeStandbys(JsonNode shard) {
     JsonNode second = shard.path("standbys").path(1);
     return second.isMissingNode()
         ? describeMember(shard, "standby")

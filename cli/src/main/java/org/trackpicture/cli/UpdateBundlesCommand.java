@@ -33,7 +33,7 @@ final class UpdateBundlesCommand implements Callable<Integer> {
     if (!trustedPostNames.isEmpty()) {
       directory.undoForcedRoster(trustedPostNames);
       System.out.println("The bundles have the roster from before force-roster.");
-      repeatRevocations(directory);
+      LostRevocations.repeatRevocations(connection);
       return 0;
     }
     // A lone survivor's addresses are still the best for replacing the others.
@@ -46,46 +46,7 @@ final class UpdateBundlesCommand implements Callable<Integer> {
           exception);
     }
     System.out.println("The bundles have the current roster, addresses and URLs.");
-    repeatRevocations(directory);
+    LostRevocations.repeatRevocations(connection);
     return 0;
-  }
-
-  private void repeatRevocations(ClusterDirectory directory)
-      throws IOException, GeneralSecurityException {
-    List<String> names = directory.readPendingRevocations();
-    for (int index = 0; index < names.size(); index++) {
-      String name = names.get(index);
-      boolean isHistory = SignedRevocation.namesHistory(name);
-      System.out.println(
-          isHistory
-              ? "Stopping the posts of " + name + "."
-              : "Revoking " + name + ", which only the undone roster has revoked.");
-      try {
-        // A post of the undone history would write that roster into the bundles again.
-        RosterClient.changeRoster(
-            connection,
-            connection.createClientAt(
-                status -> isUndone(status, names) ? "has the undone roster" : null),
-            "revoke",
-            isHistory
-                ? Map.of("credential", name, "signature", directory.signRevocation(name))
-                : Map.of("credential", name));
-      } catch (IOException exception) {
-        throw new IOException(
-            "the cluster can still accept "
-                + String.join(", ", names.subList(index, names.size()))
-                + "; run `admin update-bundles` with a valid token to revoke them: "
-                + ErrorMessages.describeError(exception),
-            exception);
-      }
-    }
-    directory.clearPendingRevocations();
-  }
-
-  private static boolean isUndone(JsonNode status, List<String> pendingNames) {
-    return status.hasNonNull("history_id")
-        && pendingNames.stream()
-            .filter(SignedRevocation::namesHistory)
-            .anyMatch(name -> name.endsWith(status.path("history_id").asText()));
   }
 }

@@ -1,5 +1,9 @@
 package org.trackpicture.cli;
 
+import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.core.cluster.Federate;
+import org.trackpicture.core.cluster.History;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -51,6 +55,7 @@ class AdminCommandsTest {
     volatile boolean isConnected = true;
     volatile int lagMillis;
     volatile String posts = "";
+    volatile String shards = "";
     volatile String alarms = "";
     volatile String revokedPostName = "";
 
@@ -78,12 +83,13 @@ class AdminCommandsTest {
         ByteWriter writer = new ByteWriter();
         roster.writeTo(writer);
         String answer =
-            "{'post':'%s','connected':%b,'lag_ms':%d,'posts':[%s],'alarms':[%s],'revoked_posts':[%s],'roster':'%s'}"
+            "{'post':'%s','connected':%b,'lag_ms':%d,'posts':[%s],'shards':[%s],'alarms':[%s],'revoked_posts':[%s],'roster':'%s'}"
                 .formatted(
                     name,
                     isConnected,
                     lagMillis,
                     posts,
+                    shards,
                     alarms,
                     revokedPostName.isEmpty() ? "" : "{'name':'" + revokedPostName + "'}",
                     Base64.getEncoder().encodeToString(writer.toByteArray()));
@@ -245,6 +251,79 @@ class AdminCommandsTest {
     assertThat(runCommand("admin update-bundles")).isZero();
     assertThat(runCommand("admin update-bundles")).isZero();
     assertThat(second.commandBodies).containsExactly("{\"credential\":\"laptop\"}");
+  }
+
+  @Test
+  void undoUsesNoPostOfTheForcedRoster() throws Exception {
+    roster = recordBootstrap();
+    History forced = roster.history().createForced(new UUID(0, 2), 1, 1, List.of(0));
+    List<RosterPost> posts = List.of(roster.getPost(0), roster.getPost(1).toRetired());
+    recordRoster(roster.withMembers(1, posts, List.of()).withHistory(forced));
+    first.revokedPostName = "osprey";
+
+    assertThat(runCommand("admin update-bundles --undo-force-roster osprey")).isZero();
+    assertThat(runCommand("admin retire-post kestrel")).isZero();
+
+    assertThat(first.hasReceivedToken).isFalse();
+    assertThat(second.commandBodies).hasSize(2).first().asString().contains(forced.formatId());
+  }
+
+  @Test
+  void secondBootstrapIsRefused() throws Exception {
+    recordBootstrap();
+    assertThat(runCommand("admin bootstrap --timeout 0")).isOne();
+    assertThat(first.commandBodies).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"update-bundles", "add-post merlin --host 127.0.0.1"})
+  void clusterOfASecondBootstrapIsRefused(String command) throws Exception {
+    recordBootstrap();
+    roster = roster.withHistory(History.createBootstrapped(new UUID(0, 2), 1, List.of(0, 1)));
+    assertThat(runCommand("admin " + command)).isOne();
+    assertThat(first.commandBodies).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restore", "force-roster", "update-bundles"})
+  void revocationsThatAnOlderRosterLacksAreRepeated(String command) throws Exception {
+    Federate federate =
+        new Federate(
+            "bravo",
+            List.of(new Federate.Gateway("gateway", "127.0.0.1:1", "key", 256)),
+            "alpha",
+            List.of(),
+            List.of(),
+            null,
+            List.of(),
+            Federate.Quota.DEFAULT);
+    Roster backup = recordBootstrap().withFederate(federate);
+    List<RosterPost> posts = List.of(backup.getPost(0).toRetired(), backup.getPost(1));
+    recordRoster(backup.withMembers(3, posts, List.of("laptop")).withFederate(federate.toRevoked()));
+    roster =
+        backup.withHistory(backup.history().createRestored(new UUID(0, 2), 2, 0, 1, List.of(1)));
+
+    assertThat(runCommand("admin " + command)).isZero();
+
+    assertThat(first.hasReceivedToken).isFalse();
+    assertThat(second.commandBodies)
+        .endsWith("{\"post\":\"kestrel\"}", "{\"name\":\"bravo\"}", "{\"credential\":\"laptop\"}");
+  }
+
+  private Roster recordBootstrap() throws Exception {
+    return recordRoster(
+        roster.withHistory(History.createBootstrapped(new UUID(0, 1), 1, List.of(0, 1))));
+  }
+
+  private Roster recordRoster(Roster recorded) throws Exception {
+    new ClusterDirectory(directory).updateMembers(recorded, List.of());
+    return recorded;
+  }
+
+  @Test
+  void drainWaitsForASecondStandby() {
+    first.shards = "{'owner':'a','standby':'b','standbys':['b','osprey']}";
+    assertThat(runCommand("admin drain-post osprey --timeout 0")).isOne();
   }
 
   @ParameterizedTest

@@ -1,5 +1,7 @@
 package org.trackpicture.server.access;
 
+import org.trackpicture.core.track.RefusalReason;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -36,7 +38,8 @@ import org.trackpicture.core.track.Result;
  *
  * <p>A full file is renamed with the time as a suffix. No file is deleted, since that would let a
  * caller erase earlier entries by adding new ones. Each credential has two budgets instead. Past
- * that for actions, they are refused. Past that for forbidden attempts, they are only counted.
+ * that for actions, they are refused. Past that for forbidden attempts, they are only counted. An
+ * action also needs a third, small budget, and uses it if it is invalid or too many files are full.
  */
 public final class AuditLog implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
@@ -47,6 +50,7 @@ public final class AuditLog implements AutoCloseable {
   private static final long SYNC_TIMEOUT_MILLIS = 500;
 
   private static final long MAX_FILE_BYTES = 16L << 20;
+  private static final int MAX_FULL_FILE_COUNT = 64;
   private static final DateTimeFormatter SUFFIX_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSSSSS'Z'").withZone(ZoneOffset.UTC);
 
@@ -58,6 +62,7 @@ public final class AuditLog implements AutoCloseable {
 
   private final RateLimiter actionLimiter;
   private final RateLimiter attemptLimiter;
+  private final RateLimiter refusalLimiter;
 
   /** Has only credentials that were issued, so their number bounds it. */
   private final Map<Credential, Long> omittedCountsByCaller = new ConcurrentHashMap<>();
@@ -75,6 +80,7 @@ public final class AuditLog implements AutoCloseable {
           new ArrayBlockingQueue<>(QUEUE_CAPACITY),
           task -> new Thread(task, "audit-log"));
   private volatile FileChannel channel;
+  private volatile boolean hasTooManyFiles;
 
   // Only the executor uses these.
   private final List<PendingEntry> unsyncedEntries = new ArrayList<>();
@@ -91,10 +97,27 @@ public final class AuditLog implements AutoCloseable {
   AuditLog(Path file, long maxFileBytes, LongSupplier nanoClock) throws IOException {
     actionLimiter = new RateLimiter(ACTIONS_PER_SECOND, BURST_SECONDS, nanoClock);
     attemptLimiter = new RateLimiter(ATTEMPTS_PER_SECOND, BURST_SECONDS, nanoClock);
+    refusalLimiter = new RateLimiter(ATTEMPTS_PER_SECOND, BURST_SECONDS, nanoClock);
     this.file = file;
     this.maxFileBytes = maxFileBytes;
     channel = openFile(file);
     openFileKey = readFileKey(file);
+    countFullFiles();
+  }
+
+  private void countFullFiles() throws IOException {
+    String prefix = file.getFileName() + ".";
+    try (Stream<Path> files = Files.list(file.toAbsolutePath().getParent())) {
+      long count = files.filter(other -> other.getFileName().toString().startsWith(prefix)).count();
+      if (count >= MAX_FULL_FILE_COUNT && !hasTooManyFiles) {
+        LOGGER.warn(
+            "{} has {} full files; until they are archived, each credential gets {} actions a second",
+            file,
+            count,
+            ATTEMPTS_PER_SECOND);
+      }
+      hasTooManyFiles = count >= MAX_FULL_FILE_COUNT;
+    }
   }
 
   private static Object readFileKey(Path file) throws IOException {
@@ -113,7 +136,9 @@ public final class AuditLog implements AutoCloseable {
    * #appendResult} must follow.
    */
   public boolean admitAction(Credential caller) {
-    boolean admitted = actionLimiter.admitEvent(caller);
+    boolean admitted =
+        (hasTooManyFiles ? refusalLimiter.admitEvent(caller) : !refusalLimiter.isExhausted(caller))
+            && actionLimiter.admitEvent(caller);
     if (!admitted) {
       countOmission(caller);
     }
@@ -153,6 +178,9 @@ public final class AuditLog implements AutoCloseable {
       appendEntry(
           caller, remoteAddress, action, target, "superseded by version " + superseded.version());
     } else if (result instanceof Result.Refused refused) {
+      if (refused.reason() == RefusalReason.INVALID) {
+        refusalLimiter.admitEvent(caller);
+      }
       appendEntry(caller, remoteAddress, action, target, "refused: " + refused.detail());
     } else {
       appendEntry(
@@ -230,6 +258,9 @@ public final class AuditLog implements AutoCloseable {
       }
       if (channel.size() >= maxFileBytes) {
         rotateFile();
+        countFullFiles();
+      } else if (hasTooManyFiles) {
+        countFullFiles();
       }
       ByteBuffer line = StandardCharsets.UTF_8.encode(pending.entry() + "\n");
       mayEndInPartialLine = true;

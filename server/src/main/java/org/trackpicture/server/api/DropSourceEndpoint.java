@@ -1,5 +1,10 @@
 package org.trackpicture.server.api;
 
+import org.trackpicture.server.collection.LruMap;
+import java.util.Collections;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -21,6 +26,16 @@ final class DropSourceEndpoint {
   /** About a second of a satellite link's share for requests. */
   private static final int MAX_TRACK_COUNT = 10_000;
 
+  /** A request that follows the previous one for its source within this time continues it. */
+  private static final long PROGRESS_TIMEOUT_MILLIS = 60_000;
+
+  private static final int MAX_PROGRESS_COUNT = 4;
+
+  /** {@code keptIds} have another source, which only their owners can know. */
+  private record Progress(Set<String> keptIds, long endMillis) {}
+
+  private final Map<String, Progress> progressBySource =
+      Collections.synchronizedMap(new LruMap<>(MAX_PROGRESS_COUNT));
   private final PostHandle post;
   private final FanOut fanOut;
   private final AuditLog auditLog;
@@ -82,8 +97,19 @@ final class DropSourceEndpoint {
             + " tracks that version 0.1.0 stored name no source; drop them by id, or let them expire";
   }
 
+  /** Returns a modifiable set of those {@code trackIds} whose drop was recently superseded. */
+  private Set<String> findKeptIds(String source, List<String> trackIds) {
+    Progress progress = progressBySource.get(source);
+    Set<String> keptIds = new HashSet<>();
+    if (progress != null && post.getMonotonicMillis() < progress.endMillis()) {
+      trackIds.stream().filter(progress.keptIds()::contains).forEach(keptIds::add);
+    }
+    return keptIds;
+  }
+
   private void dropTracks(Exchange exchange, String source, Selection selection) {
-    List<String> trackIds = selection.trackIds();
+    Set<String> keptIds = findKeptIds(source, selection.trackIds());
+    List<String> trackIds = selection.trackIds().stream().filter(id -> !keptIds.contains(id)).toList();
     long nowMillis = post.getClusterTimeMillis();
     List<Request> requests =
         trackIds.stream()
@@ -97,10 +123,13 @@ final class DropSourceEndpoint {
         results -> {
           long droppedCount = results.stream().filter(Result.Saved.class::isInstance).count();
           // The owner supersedes the drop of a track that has changed since this post's picture.
-          long remainingCount =
-              trackIds.size()
-                  - droppedCount
-                  - results.stream().filter(Result.Superseded.class::isInstance).count();
+          IntStream.range(0, results.size())
+              .filter(index -> results.get(index) instanceof Result.Superseded)
+              .forEach(index -> keptIds.add(trackIds.get(index)));
+          long remainingCount = selection.trackIds().size() - droppedCount - keptIds.size();
+          long endMillis = post.getMonotonicMillis() + PROGRESS_TIMEOUT_MILLIS;
+          progressBySource.put(
+              source, new Progress(remainingCount == 0 ? Set.of() : keptIds, endMillis));
           auditLog.appendEntry(
               exchange.getCredential(),
               remoteAddress,

@@ -1,5 +1,6 @@
 package org.trackpicture.server.api;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -122,16 +123,35 @@ final class ReportEndpoint {
                 JsonBodies.parseObject(exchange.getBody(), List.of("label")), "label"));
     RequestTimer timer = new RequestTimer(post);
 
+    Credential caller = exchange.getCredential();
+    boolean isAudited = isAuditedStatement(caller);
+    String target = trackId + " " + JsonNodeFactory.instance.objectNode().put("label", label);
     DatedRequestSubmitter.Operation operation =
         new DatedRequestSubmitter.Operation(
             trackId,
             DatedRequestSubmitter.createOperationId(exchange, exchange.getPath() + "\n" + label),
             (id, operationId, origin, uncertaintyMillis) ->
                 new Request.Naming(id, operationId, origin, uncertaintyMillis, label),
-            requests -> timer.submitRequests(exchange, requests),
-            metrics::countResult);
+            requests ->
+                isAudited
+                    ? timer.submitAuditedRequests(exchange, auditLog, "name", target, requests)
+                    : timer.submitRequests(exchange, requests),
+            result -> {
+              metrics.countResult(result);
+              if (isAudited) {
+                auditLog.appendResult(caller, exchange.getRemoteAddress(), "name", target, result);
+              }
+            });
     DecisionClock.Timing timing = DecisionClock.Timing.readFrom(exchange);
     nameSubmitter.submitOperation(exchange, operation, timing, ShownAmendment.NONE);
+  }
+
+  /**
+   * A replayed file can hold more names and stale marks than the budget of audited actions. The log
+   * only counts the further ones, since a sensor could send them too.
+   */
+  private boolean isAuditedStatement(Credential caller) {
+    return caller.role().allowsPermission(Permission.AMEND_TRACKS) && auditLog.admitAction(caller);
   }
 
   private void submitWithdrawal(Exchange exchange) {
@@ -162,17 +182,14 @@ final class ReportEndpoint {
                 cancel.equals("any")
                     ? null
                     : ReportFields.parseEnum("cancel", cancel, AlertKind.values()));
-    if (!withdrawal.drops()) {
-      submitRequest(exchange, withdrawal, result -> {});
-    } else if (caller.role().allowsPermission(Permission.AMEND_TRACKS)) {
+    if ((drops || cancel != null) && caller.role().allowsPermission(Permission.AMEND_TRACKS)) {
       OperatorEndpoints.checkAuditBudget(auditLog, caller);
-      sendResult(
-          exchange,
-          withdrawal,
-          new RequestTimer(post)
-              .submitAuditedRequests(exchange, auditLog, "drop", trackId, List.of(withdrawal)),
-          result ->
-              auditLog.appendResult(caller, exchange.getRemoteAddress(), "drop", trackId, result));
+      submitAuditedRequest(
+          exchange, withdrawal, drops ? "drop" : "cancel", drops ? trackId : trackId + " " + body);
+    } else if (isAuditedStatement(caller)) {
+      submitAuditedRequest(exchange, withdrawal, "withdraw", trackId);
+    } else if (!drops) {
+      submitRequest(exchange, withdrawal, result -> {});
     } else {
       auditLog.appendAttempt(caller, exchange.getRemoteAddress(), "drop", trackId, "forbidden");
       throw new ProblemException(
@@ -180,6 +197,18 @@ final class ReportEndpoint {
           "drop = true needs the role operator or administrator; the token has "
               + caller.role().getPublicName());
     }
+  }
+
+  private void submitAuditedRequest(
+      Exchange exchange, Request request, String action, String target) {
+    sendResult(
+        exchange,
+        request,
+        new RequestTimer(post)
+            .submitAuditedRequests(exchange, auditLog, action, target, List.of(request)),
+        result ->
+            auditLog.appendResult(
+                exchange.getCredential(), exchange.getRemoteAddress(), action, target, result));
   }
 
   private void submitRequest(Exchange exchange, Request request, Consumer<Result> resultListener) {

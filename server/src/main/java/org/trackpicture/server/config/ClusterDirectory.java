@@ -1,5 +1,9 @@
 package org.trackpicture.server.config;
 
+import java.util.stream.Collectors;
+import java.math.BigInteger;
+import java.util.UUID;
+import java.util.Collection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,10 +34,13 @@ public final class ClusterDirectory {
 
   private final Path path;
   private final BundleWriter bundleWriter;
+  private final BigInteger caSerialNumber;
 
   public ClusterDirectory(Path path) throws IOException, GeneralSecurityException {
     this.path = path;
     this.bundleWriter = new BundleWriter(path, Authority.loadDirectory(path));
+    caSerialNumber =
+        PemFiles.readCertificates(path.resolve(Authority.CA_FILE_NAME)).get(0).getSerialNumber();
   }
 
   /** Returns a new post's public key; a repeated call returns the same key. */
@@ -69,9 +76,62 @@ public final class ClusterDirectory {
     return bundleWriter.writeBundle(changed, post, tls);
   }
 
-  /** Records the members, so that a post which is installed from a bundle later finds them. */
+  /** Throws {@link ConfigException} if this directory records that the cluster has started. */
+  public void checkUnstarted() {
+    History history = loadClusterFile().roster().history();
+    if (!history.isNone()) {
+      throw new ConfigException(
+          path
+              + " records history "
+              + history.formatId()
+              + ", so the cluster has been started before; if its data is lost, install the bundles of this directory and use admin restore");
+    }
+  }
+
+  /** Throws {@link ConfigException} if {@code roster} comes from a second bootstrap. */
+  public void checkSameCluster(Roster roster) {
+    History recorded = loadClusterFile().roster().history();
+    History history = roster.history();
+    if (!recorded.isNone() && !history.isNone() && !getRootId(recorded).equals(getRootId(history))) {
+      throw new ConfigException(
+          "the connected post has history "
+              + history.formatId()
+              + ", which a second bootstrap has started, but "
+              + path
+              + " records "
+              + recorded.formatId()
+              + "; follow the runbook history_mismatch");
+    }
+  }
+
+  private static UUID getRootId(History history) {
+    return history.forks().isEmpty() ? history.id() : history.forks().get(0).parentId();
+  }
+
+  /**
+   * Records the members, so that a post which is installed from a bundle later finds them. The
+   * recorded revocations that {@code roster} lacks become pending.
+   */
   public void updateMembers(Roster roster, List<PostLocation> locations) throws IOException {
+    checkSameCluster(roster);
     ClusterFile cluster = loadClusterFile();
+    Set<Revocation> pending = new LinkedHashSet<>(readPendingRevocations());
+    pending.addAll(Revocation.findMissing(cluster.roster(), roster));
+    pending.removeIf(revocation -> revocation.holdsIn(roster));
+    writePendingRevocations(pending);
+    Set<String> postNames =
+        pending.stream()
+            .filter(revocation -> revocation.kind() == Revocation.Kind.POST)
+            .map(Revocation::name)
+            .collect(Collectors.toSet());
+    if (!postNames.isEmpty()) {
+      replaceRevokedPosts(List.of(), postNames);
+    }
+    writeMembers(cluster, roster, locations);
+  }
+
+  private void writeMembers(ClusterFile cluster, Roster roster, List<PostLocation> locations)
+      throws IOException {
     Map<String, String> addresses = new HashMap<>(cluster.addressesByPostName());
     Map<String, String> urls = new HashMap<>(cluster.urlsByPostName());
     for (PostLocation location : locations) {
@@ -90,29 +150,42 @@ public final class ClusterDirectory {
 
   /**
    * Returns to the roster from before the one that fenced the named posts, and trusts only those
-   * again, because any other can have been revoked too. The credentials that were revoked since
-   * become pending, and so do the undone histories.
+   * again, because any other can have been revoked too. The credentials and federates that were
+   * revoked since become pending, and so do the undone histories. Their posts list the trusted ones
+   * as revoked, so no client of this directory uses them again.
    */
   public void undoForcedRoster(List<String> trustedPostNames) throws IOException {
     ClusterFile cluster = loadUnforcedFile(trustedPostNames);
-    Set<String> pendingNames = new LinkedHashSet<>(readPendingRevocations());
-    findUndoneHistories(cluster.roster(), trustedPostNames)
-        .forEach(history -> pendingNames.add(SignedRevocation.formatHistoryName(history.id())));
-    pendingNames.addAll(loadClusterFile().roster().revokedCredentials());
-    replaceFile(path.resolve(PENDING_REVOCATIONS_FILE_NAME), String.join("\n", pendingNames));
-    writeClusterFiles(cluster);
-    Path revocationFile = path.resolve(Authority.CA_FILE_NAME + ".revoked");
-    if (Files.exists(revocationFile)) {
-      Files.write(
-          revocationFile,
-          Files.readAllLines(revocationFile).stream()
-              .filter(
-                  line -> trustedPostNames.stream().noneMatch(name -> line.endsWith(" " + name)))
-              .toList());
+    Set<Revocation> pending = new LinkedHashSet<>();
+    Set<String> undonePostNames = new LinkedHashSet<>();
+    for (History history : findUndoneHistories(cluster.roster(), trustedPostNames)) {
+      pending.add(
+          new Revocation(
+              Revocation.Kind.CREDENTIAL, SignedRevocation.formatHistoryName(history.id())));
+      cluster.roster().posts().stream()
+          .filter(post -> history.founderIds().contains(post.id()))
+          .forEach(post -> undonePostNames.add(post.name()));
     }
+    pending.addAll(readPendingRevocations());
+    Revocation.findMissing(loadClusterFile().roster(), cluster.roster()).stream()
+        .filter(revocation -> revocation.kind() != Revocation.Kind.POST)
+        .forEach(pending::add);
+    writePendingRevocations(pending);
+    replaceRevokedPosts(trustedPostNames, undonePostNames);
+    writeClusterFiles(cluster);
     for (int era = Eras.getEra(cluster.roster().version()); era <= Eras.MAX_ERA; era++) {
       Files.deleteIfExists(getUnforcedFile(era));
     }
+  }
+
+  /** Changes the clients' list of revoked posts, whose lines start with the CA's serial number. */
+  private void replaceRevokedPosts(List<String> removedNames, Set<String> addedNames)
+      throws IOException {
+    Path file = path.resolve(Authority.CA_FILE_NAME + ".revoked");
+    List<String> lines = new ArrayList<>(Files.exists(file) ? Files.readAllLines(file) : List.of());
+    lines.removeIf(line -> removedNames.stream().anyMatch(name -> line.endsWith(" " + name)));
+    addedNames.forEach(name -> lines.add(caSerialNumber.toString(16) + " " + name));
+    Files.write(file, lines.stream().distinct().toList());
   }
 
   /** Returns the file with the last recorded roster of {@code era}. */
@@ -165,19 +238,27 @@ public final class ClusterDirectory {
             + " were members");
   }
 
-  /** Returns the credentials that only an undone roster has revoked. */
-  public List<String> readPendingRevocations() throws IOException {
+  /** Returns the revocations that an earlier roster had, and that the cluster can lack. */
+  public List<Revocation> readPendingRevocations() throws IOException {
     Path file = path.resolve(PENDING_REVOCATIONS_FILE_NAME);
-    if (!Files.exists(file)) {
-      return List.of();
-    }
-    List<String> names = new ArrayList<>(Files.readAllLines(file));
-    names.removeAll(loadClusterFile().roster().revokedCredentials());
-    return names;
+    return Files.exists(file)
+        ? Files.readAllLines(file).stream().map(Revocation::parseLine).toList()
+        : List.of();
   }
 
-  public void clearPendingRevocations() throws IOException {
-    Files.deleteIfExists(path.resolve(PENDING_REVOCATIONS_FILE_NAME));
+  public void removePendingRevocation(Revocation revocation) throws IOException {
+    writePendingRevocations(
+        readPendingRevocations().stream().filter(other -> !other.equals(revocation)).toList());
+  }
+
+  private void writePendingRevocations(Collection<Revocation> revocations) throws IOException {
+    Path file = path.resolve(PENDING_REVOCATIONS_FILE_NAME);
+    if (revocations.isEmpty()) {
+      Files.deleteIfExists(file);
+    } else {
+      replaceFile(
+          file, String.join("\n", revocations.stream().map(Revocation::formatLine).toList()));
+    }
   }
 
   public String signRevocation(String name) throws IOException, GeneralSecurityException {
@@ -207,8 +288,8 @@ public final class ClusterDirectory {
               .withDefaultHost(address.host())
               .formatUrl(http.tls());
     }
-    updateMembers(
-        loadClusterFile().roster(), List.of(new PostLocation(postName, address, url, true)));
+    ClusterFile cluster = loadClusterFile();
+    writeMembers(cluster, cluster.roster(), List.of(new PostLocation(postName, address, url, true)));
   }
 
   /** Replaces a post's TLS certificate by one for its current hosts and {@code addedHosts}. */

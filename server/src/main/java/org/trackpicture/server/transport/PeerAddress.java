@@ -105,6 +105,11 @@ final class PeerAddress {
     return nowMillis - lastHeardMillis <= maxAgeMillis ? confirmed : null;
   }
 
+  /** Returns whether the peer has been silent since a packet of {@code minAgeMillis} ago. */
+  boolean isUnanswered(long minAgeMillis, long nowMillis) {
+    return firstUnansweredMillis != NEVER && nowMillis - firstUnansweredMillis >= minAgeMillis;
+  }
+
   /** Returns whether a recent search for the peer has had no answer. */
   boolean isSearching(long nowMillis) {
     return firstUnansweredMillis != NEVER

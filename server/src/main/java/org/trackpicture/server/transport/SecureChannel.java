@@ -113,7 +113,8 @@ final class SecureChannel {
     TrafficKey key = getCurrentKeys().getSendKey();
     if (key != null) {
       address.sendPacket(key.encryptPacket(type, parties.localPostId(), plaintext), nowMillis);
-      if (key.isRenewalDue(nowMillis)) {
+      // A peer that has lost this key says nothing while it hears another process of this post.
+      if (key.isRenewalDue(nowMillis) || address.isUnanswered(RENEWAL_INTERVAL_MILLIS, nowMillis)) {
         initiateHandshake(RENEWAL_INTERVAL_MILLIS, nowMillis);
       }
     } else if (type == PacketType.DATA) {

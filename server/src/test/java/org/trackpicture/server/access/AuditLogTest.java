@@ -1,5 +1,6 @@
 package org.trackpicture.server.access;
 
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -42,17 +43,51 @@ class AuditLogTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "audit-intent-without-result", message = "entries of refused actions")
   void refusedActionsKeepTheLimitOfAttemptsWithoutEffect(@TempDir Path directory)
       throws IOException {
     Path file = directory.resolve("audit.log");
     Result refusal = new Result.Refused(RefusalReason.INVALID, "no such track");
     try (AuditLog log = new AuditLog(file, Long.MAX_VALUE, () -> 0)) {
       for (int index = 0; index < 4_000; index++) {
-        log.appendResult(FEED, "127.0.0.1:1", "drop", "t" + index, refusal);
+        if (log.admitAction(FEED)) {
+          log.appendResult(FEED, "127.0.0.1:1", "drop", "t" + index, refusal);
+        }
       }
+      assertThat(log.admitAction(OFFICER)).isTrue();
     }
     assertThat(Files.readAllLines(file).size()).as("entries of refused actions").isEqualTo(1_000);
+  }
+
+  @Test
+  void refusalsOfAnOutageBlockNoAction(@TempDir Path directory) throws IOException {
+    Result refusal = new Result.Refused(RefusalReason.OWNER_UNREACHABLE, "no owner");
+    try (AuditLog log = new AuditLog(directory.resolve("audit.log"), Long.MAX_VALUE, () -> 0)) {
+      for (int index = 0; index < 1_100; index++) {
+        log.appendResult(FEED, "127.0.0.1:1", "drop", "t" + index, refusal);
+      }
+      assertThat(log.admitAction(FEED)).isTrue();
+    }
+  }
+
+  @Test
+  void tooManyFullFilesThrottleActionsUntilTheyAreArchived(@TempDir Path directory)
+      throws IOException {
+    for (int index = 0; index < 64; index++) {
+      Files.createFile(directory.resolve("audit.log." + index));
+    }
+    try (AuditLog log = new AuditLog(directory.resolve("audit.log"), Long.MAX_VALUE, () -> 0)) {
+      assertThat(countAdmittedActions(log, FEED)).isEqualTo(1_000);
+
+      Files.delete(directory.resolve("audit.log.0"));
+      log.appendEntry(OFFICER, "127.0.0.1:1", "drop", "a", "unknown");
+
+      await().until(() -> Files.size(directory.resolve("audit.log")) > 0);
+      assertThat(countAdmittedActions(log, OFFICER)).isEqualTo(2_000);
+    }
+  }
+
+  private static long countAdmittedActions(AuditLog log, Credential caller) {
+    return IntStream.range(0, 2_000).filter(index -> log.admitAction(caller)).count();
   }
 
   @Test

@@ -129,6 +129,26 @@ class AccessApiTest extends ApiFixture {
         .isEqualTo("rw-------");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "cancel|/v1/withdrawals/a|{\"withdrawn_at\":1800000000000,\"cancel\":\"emergency\"}",
+        "withdraw|/v1/withdrawals/a|{\"withdrawn_at\":1800000000000}",
+        "name|/v1/names/a|{\"label\":\"x\"}"
+      })
+  void statementIsAuditedUnlessASensorSendsIt(String action, String path, String body)
+      throws Exception {
+    for (String role : List.of("sensor", "operator")) {
+      token = "secret-" + role;
+      assertThat(sendRequest("PUT", path, body).status()).isEqualTo(200);
+    }
+    accessControl.getAuditLog().close();
+    assertThat(Files.readAllLines(directory.resolve("audit.log")))
+        .hasSize(2)
+        .allSatisfy(line -> assertThat(line).contains("operator-1", "\"action\":\"" + action));
+  }
+
   @Test
   void mergeNeedsAnOperatorAndAnotherIdAndIsAuditedUnderItsAlias() throws Exception {
     post.refusalReason = RefusalReason.INVALID;

@@ -1,5 +1,8 @@
 package org.trackpicture.server.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -31,6 +34,26 @@ class AdminRefusalsApiTest extends ApiFixture {
     Response response = sendRequest("POST", "/v1/admin/drop-source", body);
     assertThat(response.status()).isEqualTo(409);
     assertThat(response.getJson().path("detail").asText()).contains(cause);
+  }
+
+  @Test
+  void dropSourceContinuesPastTracksThatOnlyTheirOwnerKnowsToBeShared() throws Exception {
+    token = "secret-sensor";
+    submitReports(
+        IntStream.range(0, 10_500)
+            .mapToObj(index -> formatReport("shared-" + index, 1000, 1))
+            .collect(Collectors.joining("\n")));
+    submitReports(formatReport("clutter", 1000, 1));
+    await().until(() -> sendGet("/v1/tracks/clutter").status() == 200);
+    post.isSuperseded = request -> request.trackId().startsWith("shared-");
+    token = "secret-administrator";
+    String body = "{\"source\":\"sensor-1\"}";
+
+    JsonNode first = sendRequest("POST", "/v1/admin/drop-source", body).getJson();
+    JsonNode second = sendRequest("POST", "/v1/admin/drop-source", body).getJson();
+
+    assertThat(first.path("dropped_count").asInt() + second.path("dropped_count").asInt()).isOne();
+    assertThat(second.path("remaining_count").asInt()).isZero();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.trackpicture.server.fanout;
 
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -76,6 +77,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
 
   /** If not null, every request is refused. */
   public volatile RefusalReason refusalReason;
+  public volatile Predicate<Request> isSuperseded = request -> false;
 
   /** If not null, every submission throws it. */
   public volatile Error submissionError;
@@ -341,6 +343,9 @@ public final class FakePost implements PostHandle, AutoCloseable {
     }
     TrackState held =
         tracksById.getOrDefault(request.trackId(), createTrack(request.trackId(), 0, 0, false));
+    if (isSuperseded.test(request)) {
+      return held.toSuperseded();
+    }
     Observation observation = held.observation();
     Attributes attributes = held.attributes();
     if (request instanceof Request.Report report) {

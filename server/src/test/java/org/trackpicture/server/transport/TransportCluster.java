@@ -28,7 +28,7 @@ final class TransportCluster implements Clock, Closeable {
 
   final class Member {
     final int id;
-    final TransportKeys keys = TransportKeys.generateKeys();
+    final TransportKeys keys;
     final Counters counters = new Counters();
     final List<String> received = new ArrayList<>();
     KeyCertificate certificate;
@@ -36,6 +36,11 @@ final class TransportCluster implements Clock, Closeable {
     UdpTransport transport;
 
     Member(int id) throws IOException {
+      this(id, TransportKeys.generateKeys());
+    }
+
+    private Member(int id, TransportKeys keys) throws IOException {
+      this.keys = keys;
       this.id = id;
       directory = createDirectory(id, new Roster(1, List.of(), List.of()), Map.of());
       transport = openTransport(EPHEMERAL_ADDRESS);
@@ -54,6 +59,14 @@ final class TransportCluster implements Clock, Closeable {
 
     void restartTransport(InetSocketAddress bindAddress) throws IOException {
       restartTransport(bindAddress, Map.of());
+    }
+
+    /** Starts another process of this post on a new port. */
+    Member createSecondProcess() throws IOException {
+      Member second = new Member(id, keys);
+      second.transport.setRoster(getRoster());
+      members.add(second);
+      return second;
     }
 
     /** Restarts on a new port with what the previous process has stored. */

@@ -233,6 +233,20 @@ class UdpTransportTest {
   }
 
   @Test
+  void earlierProcessReachesARestartedPeerThatHearsItsReplacement() throws IOException {
+    cluster.deliverText(0, 1, "before");
+    TransportCluster.Member replacement = first.createSecondProcess();
+    second.restartTransport(second.transport.getLocalAddress());
+    cluster.stepAction = () -> replacement.sendText(1, "heartbeat");
+    cluster.runUntil(() -> second.received.contains("0:heartbeat"));
+    long startMillis = cluster.nowMillis;
+
+    cluster.deliverText(0, 1, "after");
+
+    assertThat(cluster.nowMillis - startMillis).isLessThan(10_000);
+  }
+
+  @Test
   void postsThatHaveBothMovedFindEachOtherThroughThirdPost() throws IOException {
     cluster.deliverText(0, 2, "before");
     List<InetSocketAddress> oldAddresses =
