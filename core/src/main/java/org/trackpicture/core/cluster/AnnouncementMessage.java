@@ -10,9 +10,10 @@ import org.trackpicture.core.messaging.SentAs;
  * @param isGossip whether it is spread by {@link AnnouncementGossip}, not sent directly
  * @param postId the post that {@code announcement} describes
  * @param revision counts the changes that its process has announced
+ * @param priorUptimeMillis see {@link DuplicateProcessDetector#getPriorUptimeMillis}
  */
 @SentAs(MessageType.ANNOUNCEMENT)
-record AnnouncementMessage(boolean isGossip, int postId, long revision, Announcement announcement)
+record AnnouncementMessage(boolean isGossip, int postId, long revision, Announcement announcement, long priorUptimeMillis)
     implements Message {
   boolean isNewerThan(AnnouncementMessage other) {
     return isOfSameIncarnation(other)

@@ -116,7 +116,7 @@ public final class Announcements {
       if (sessionNumber == null) {
         duplicateDetector.recordMissingSession(peerId);
       } else if (!Objects.equals(sessionDatagramCounts.put(peerId, datagramCount), datagramCount)) {
-        duplicateDetector.recordContact(peerId, sessionNumber);
+        duplicateDetector.recordContact(peerId, sessionNumber, 0);
       }
 
       Long sentRevision = sentRevisions.get(peerId);
@@ -151,9 +151,9 @@ public final class Announcements {
       return previous;
     }
     long revision = previous == null ? 0 : previous.revision() + 1;
-    AnnouncementMessage message = new AnnouncementMessage(false, postId, revision, own);
+    AnnouncementMessage message = new AnnouncementMessage(false, postId, revision, own, duplicateDetector.getPriorUptimeMillis());
     received.put(postId, message);
-    gossip.addEntry(new AnnouncementMessage(true, postId, revision, own));
+    gossip.addEntry(new AnnouncementMessage(true, postId, revision, own, 0));
     if (previous == null || !previous.announcement().hasSameEligibility(own)) {
       directRevision = revision;
     }
@@ -191,7 +191,7 @@ public final class Announcements {
       received.merge(postId, message, (held, unused) -> message.isNewerThan(held) ? message : held);
     } else if (postId == senderId) {
       sessionNumbers.put(postId, number);
-      duplicateDetector.recordContact(postId, number);
+      duplicateDetector.recordContact(postId, number, message.priorUptimeMillis());
       AnnouncementMessage entry = gossip.getEntry(postId);
       boolean isRevised =
           entry != null && entry.isOfSameIncarnation(message) && entry.isNewerThan(message);

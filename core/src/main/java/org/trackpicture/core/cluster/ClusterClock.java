@@ -34,6 +34,7 @@ final class ClusterClock {
   private final Links links;
   private final LocalPost localPost;
   private final ClusterSettings settings;
+  private final SuspensionDetector suspensionDetector;
   private ClockSteps steps = new ClockSteps(List.of());
   private long offsetMillis;
 
@@ -42,6 +43,9 @@ final class ClusterClock {
 
   /** The offset of a stored time that the wall clock precedes, until other clocks replace it. */
   private OptionalLong minOffsetMillis = OptionalLong.empty();
+
+  /** The offset of the time that this post's disk has recorded, as of the process's start. */
+  private long storedOffsetMillis = Long.MIN_VALUE;
 
   private boolean isVerified;
 
@@ -64,6 +68,7 @@ final class ClusterClock {
     this.links = links;
     this.localPost = localPost;
     this.settings = settings;
+    suspensionDetector = new SuspensionDetector(clock);
     offsetMillis = clock.getWallMillis() - clock.getMonotonicMillis();
   }
 
@@ -71,10 +76,15 @@ final class ClusterClock {
     return clock.getMonotonicMillis() + offsetMillis;
   }
 
+  long getSuspendedMillis() {
+    return suspensionDetector.getSuspendedMillis(offsetMillis);
+  }
+
   /** See {@link Membership#restoreClusterTime}. */
   void restoreTime(long storedMillis) {
+    storedOffsetMillis = storedMillis - clock.getMonotonicMillis();
     if (storedMillis > getTimeMillis() + ClusterSettings.MAX_FUTURE_MILLIS) {
-      offsetMillis = storedMillis - clock.getMonotonicMillis();
+      offsetMillis = storedOffsetMillis;
       minOffsetMillis = OptionalLong.of(offsetMillis);
     }
   }
@@ -136,6 +146,7 @@ final class ClusterClock {
       offsetMillis =
           Math.max(minOffsetMillis.getAsLong(), clock.getWallMillis() - clock.getMonotonicMillis());
     }
+    suspensionDetector.refreshState(offsetMillis, verifiedReadings);
     links.setOwnClockReading(new ClockReading(offsetMillis, createStatus(wallOffsets.size())));
   }
 
@@ -173,6 +184,14 @@ final class ClusterClock {
     if (isWithinTolerance(sortedOffsets.get(0), sortedOffsets.get(1))) {
       return OptionalLong.of(sortedOffsets.get(0));
     }
+    // A clock that precedes the stored time is the wrong one, and could revive ended tracks.
+    if (!isVerified
+        && verifiedReadings.isEmpty()
+        && sortedOffsets.get(0) + TOLERANCE_MILLIS < storedOffsetMillis
+        && sortedOffsets.get(1) + TOLERANCE_MILLIS >= storedOffsetMillis) {
+      return OptionalLong.of(sortedOffsets.get(1));
+    }
+
     // Either clock can be drifting, so the verified time runs on. If the monotonic clocks drift
     // apart
     // too, both posts take the later time, because the earlier one would refuse correct reports.

@@ -23,7 +23,11 @@ public final class DuplicateProcessDetector {
   /** The time that the peers have to report a running process before this one supersedes it. */
   private static final long RENUMBERING_DELAY_MILLIS = TimeBase.VOTE_BOUND_MILLIS;
 
-  private record Contact(long incarnationNumber, long firstHeardMillis, long lastHeardMillis) {}
+  /** Two processes of nearly equal age would otherwise supersede each other without end. */
+  private static final long UPTIME_MARGIN_MILLIS = 10_000;
+
+  /** The process of {@code incarnationNumber} has run at least since {@code startedMillis}. */
+  private record Contact(long incarnationNumber, long startedMillis, long lastHeardMillis) {}
 
   private final Clock clock;
   private final LocalPost localPost;
@@ -38,6 +42,7 @@ public final class DuplicateProcessDetector {
   private long refreshMillis;
   private long conflictStartMillis;
   private long previousNumber;
+  private long priorUptimeMillis;
 
   DuplicateProcessDetector(Clock clock, LocalPost localPost) {
     this.clock = clock;
@@ -68,7 +73,13 @@ public final class DuplicateProcessDetector {
       conflictStartMillis = refreshMillis;
     } else if (refreshMillis - conflictStartMillis >= RENUMBERING_DELAY_MILLIS) {
       localPost.resolveNumberConflict();
+      priorUptimeMillis = Math.max(0, refreshMillis - startMillis - UPTIME_MARGIN_MILLIS);
     }
+  }
+
+  /** Returns a lower bound of how long this process had run when it took its present number. */
+  long getPriorUptimeMillis() {
+    return priorUptimeMillis;
   }
 
   /** Records that this process has no session with an announced incarnation of {@code peerId}. */
@@ -76,14 +87,14 @@ public final class DuplicateProcessDetector {
     sessionStartMillisByPeerId.put(peerId, refreshMillis);
   }
 
-  void recordContact(int peerId, long incarnationNumber) {
+  void recordContact(int peerId, long incarnationNumber, long peerPriorUptimeMillis) {
     long nowMillis = clock.getMonotonicMillis();
     Contact contact = contactsByPeerId.get(peerId);
     if (contact == null || contact.incarnationNumber() < incarnationNumber) {
-      contactsByPeerId.put(peerId, new Contact(incarnationNumber, nowMillis, nowMillis));
+      contactsByPeerId.put(peerId, new Contact(incarnationNumber, nowMillis - peerPriorUptimeMillis, nowMillis));
     } else if (contact.incarnationNumber() == incarnationNumber) {
       contactsByPeerId.put(
-          peerId, new Contact(incarnationNumber, contact.firstHeardMillis(), nowMillis));
+          peerId, new Contact(incarnationNumber, contact.startedMillis(), nowMillis));
     }
   }
 
@@ -96,7 +107,7 @@ public final class DuplicateProcessDetector {
         || nowMillis - contact.lastHeardMillis() > MAX_SILENCE_MILLIS) {
       return new IncarnationNotice(number, IncarnationNotice.NOT_RUNNING);
     }
-    return new IncarnationNotice(number, nowMillis - contact.firstHeardMillis());
+    return new IncarnationNotice(number, nowMillis - contact.startedMillis());
   }
 
   void onNotice(int senderId, IncarnationNotice notice) {

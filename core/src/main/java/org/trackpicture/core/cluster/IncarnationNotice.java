@@ -8,7 +8,7 @@ import org.trackpicture.core.wire.Signed;
 /**
  * Tells a process that the sender knows a higher incarnation {@code number} of its post.
  *
- * @param contactAgeMillis the time since the sender first heard that incarnation, or {@link
+ * @param contactAgeMillis a lower bound of the uptime of that incarnation's process, or {@link
  *     #NOT_RUNNING}
  */
 @SentAs(MessageType.INCARNATION_NOTICE)

@@ -94,6 +94,11 @@ public final class Membership implements ClusterView {
     clusterClock.restoreTime(storedMillis);
   }
 
+  /** Returns the length of a suspension that cluster time can still lack, or 0. */
+  public long getSuspendedMillis() {
+    return clusterClock.getSuspendedMillis();
+  }
+
   public int getFreeTrackCount() {
     return freeTrackCount;
   }

@@ -206,11 +206,18 @@ final class StateMerge {
     return roster.getVoterCount() == 1 && roster.isVoter(localPost.getPostId());
   }
 
-  /** Only the other members hold the decisions that a sole voter's old or empty disk lacks. */
+  /**
+   * Only the other members hold the decisions that a sole voter's old or empty disk lacks, and any
+   * of them can be the only one.
+   */
   private boolean haveMembersAnswered() {
     return answers.size() == localPost.getPeerIds().size()
-        || (!answers.isEmpty()
-            && clock.getMonotonicMillis() - firstAnswerMillis >= COLD_START_DELAY_MILLIS);
+        || (hasWaitedForMembers() && !voter.isRolledBack());
+  }
+
+  private boolean hasWaitedForMembers() {
+    return !answers.isEmpty()
+        && clock.getMonotonicMillis() - firstAnswerMillis >= COLD_START_DELAY_MILLIS;
   }
 
   private boolean hasActiveQuorum(Roster roster) {
@@ -244,6 +251,7 @@ final class StateMerge {
     Roster roster = localPost.getRoster();
     List<DiskIdentity> disks = getDisks(roster);
     return isQuorumRolledBack(otherOldCount)
+        || (!voter.isVoting() && isSoleVoter(roster) && hasWaitedForMembers() && !haveMembersAnswered())
         || (!voter.isVoting()
             && !isSoleVoter(roster)
             && disks.size() + otherOldCount >= Consensus.getColdStartCount(roster.getVoterCount())

@@ -31,6 +31,7 @@ final class PeerClocks {
 
   private @Nullable Exchange exchange;
   private @Nullable Arrival arrival;
+  private long probedAtMillis;
 
   /** False until the first exchange of a session, whose peer can have another monotonic clock. */
   private boolean isExchangeCurrent;
@@ -66,6 +67,7 @@ final class PeerClocks {
       exchange = new Exchange(offsetMillis, roundTripMillis, isAsymmetric, nowMillis);
     }
     isExchangeCurrent = true;
+    probedAtMillis = measuredMillis < MIN_ROUND_TRIP_MILLIS ? 0 : nowMillis - measuredMillis;
   }
 
   /** Records a status that the peer sent at its monotonic time {@code timestamp}. */
@@ -97,6 +99,7 @@ final class PeerClocks {
         ? null
         : new ClockReading(
             wallOffsetMillis.getAsLong() - arrival.status.skewMillis(),
-            arrival.status.clockStatus());
+            arrival.status.clockStatus(),
+            probedAtMillis);
   }
 }

@@ -166,7 +166,7 @@ final class StatusReporter {
         recordLog.isStalled() || recordLog.isSlow(),
         dissemination.getStoredPicture().getRestoredCoverage().coversShownPicture(),
         roster,
-        describePicture(clusterTimeMillis),
+        describePicture(clusterTimeMillis).addLag(membership.getSuspendedMillis()),
         roster.selectMembers(postId -> true).stream().mapToObj(this::describePeer).toList(),
         IntStream.range(0, settings.getShardCount()).mapToObj(this::describeShard).toList(),
         conflictingPeerIds,

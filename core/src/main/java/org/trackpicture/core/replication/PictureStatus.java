@@ -24,6 +24,22 @@ public record PictureStatus(
     return new PictureStatus(caughtUp, newLagMillis, newWatchedMillis, filters, relayId, shards);
   }
 
+  /** Returns this status with {@code addedMillis} in every lag. */
+  public PictureStatus addLag(long addedMillis) {
+    return new PictureStatus(
+        caughtUp,
+        lagMillis + addedMillis,
+        watchedLagMillis + addedMillis,
+        watchedFilters,
+        relayId,
+        shards.stream()
+            .map(
+                shard ->
+                    new Shard(
+                        shard.trackCount, shard.watermark, shard.lagMillis + addedMillis, shard.withheld))
+            .toList());
+  }
+
   /**
    * One shard of the replica.
    *

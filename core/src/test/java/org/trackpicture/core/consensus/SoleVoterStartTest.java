@@ -19,22 +19,25 @@ class SoleVoterStartTest {
           0, 1, new Incarnation(1, 1), List.of(new Incarnation(2, 1)), 0, Grant.Reason.BOOTSTRAP);
 
   private final ScriptedPost voter = new ScriptedPost(0);
-  private final ScriptedPost member = new ScriptedPost(1);
+  private final List<ScriptedPost> members =
+      IntStream.range(1, ScriptedPost.POST_COUNT).mapToObj(ScriptedPost::new).toList();
   private final Consensus voterConsensus = createConsensus(voter);
 
   @Test
-  void soleVoterWithEmptyDiskBecomesActiveOnlyWithTheDecisionsOfAMember() {
-    Consensus memberConsensus = createConsensus(member);
-    memberConsensus.adoptRoster(member.localPost.getRoster(), /* isFounder= */ true);
-    memberConsensus.learnGrant(GRANT);
-    runVoter(() -> {});
-    assertThat(voter.localPost.isActive()).isFalse();
+  void soleVoterWithEmptyDiskBecomesActiveOnlyWithTheDecisionsOfEveryMember() {
+    for (ScriptedPost member : members) {
+      Consensus memberConsensus = createConsensus(member);
+      memberConsensus.adoptRoster(member.localPost.getRoster(), /* isFounder= */ true);
+      if (member.localPost.getPostId() == members.size()) {
+        memberConsensus.learnGrant(GRANT);
+      }
+    }
+    for (int count = 0; count < members.size(); count++) {
+      runVoter(members.subList(0, count));
+      assertThat(voter.localPost.isActive()).isFalse();
+    }
 
-    runVoter(
-        () -> {
-          deliverMessages(voter, member);
-          deliverMessages(member, voter);
-        });
+    runVoter(members);
 
     assertThat(voter.localPost.isActive()).isTrue();
     assertThat(voter.grants.getGrant(0)).isEqualTo(GRANT);
@@ -60,13 +63,16 @@ class SoleVoterStartTest {
         decree -> {});
   }
 
-  private void runVoter(Runnable network) {
+  private void runVoter(List<ScriptedPost> reachableMembers) {
     for (int step = 0; step < 200; step++) {
       voter.clock.advanceMillis(100);
       voterConsensus.runDueTasks();
       voter.syncDisk();
-      member.syncDisk();
-      network.run();
+      for (ScriptedPost member : reachableMembers) {
+        member.syncDisk();
+        deliverMessages(voter, member);
+        deliverMessages(member, voter);
+      }
     }
   }
 
@@ -77,6 +83,6 @@ class SoleVoterStartTest {
         .forEach(
             sent ->
                 receiver.messenger.dispatchMessages(sender.localPost.getPostId(), sent.bytes()));
-    sender.links.sentMessages.clear();
+    sender.links.sentMessages.removeIf(sent -> sent.peerId() == receiver.localPost.getPostId());
   }
 }

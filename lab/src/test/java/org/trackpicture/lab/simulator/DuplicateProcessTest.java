@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -87,6 +88,28 @@ class DuplicateProcessTest {
 
     assertThat(original.isUp()).isTrue();
     awaitConnection(script, original);
+  }
+
+  @Test
+  void replacementThatWasCutOffStopsTheEarlierProcessOnItsReturn() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    Machine original = script.others.get(0);
+    original.setMtuBytes(0);
+    script.runForMillis(30_000);
+    Machine replacement = original.createSecondMachine();
+    replacement.startProcess();
+    awaitConnection(script, replacement);
+    replacement.setMtuBytes(0);
+    script.runForMillis(10_000);
+    original.clearFaults();
+    script.runForMillis(15_000);
+    awaitConnection(script, original);
+
+    replacement.clearFaults();
+    script.runForMillis(30_000);
+
+    assertThat(original.isUp()).isFalse();
+    awaitConnection(script, replacement);
   }
 
   private static void awaitConnection(ScriptedCluster script, Machine machine) {

@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.trackpicture.core.post.HistoryStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -103,6 +104,27 @@ class SoleVoterTest {
 
   private AdminResult executeCommand(AdminCommand command) {
     return ForcedRosterTest.executeCommand(script, voter, command);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soleVoterWithEmptyDiskWaitsForEveryMemberOrARestore(boolean returnsMember) {
+    Machine absent = script.others.get(1);
+    absent.crashProcess();
+    voter.crashProcess();
+    voter.disk.restoreRecords(List.of());
+    voter.startProcess();
+    script.runForMillis(20_000);
+    assertThat(Histories.getAwaitedCommand(voter)).isEqualTo(HistoryStatus.Command.RESTORE);
+
+    if (returnsMember) {
+      script.healAndConverge();
+    } else {
+      script.cluster.history.setLossPermitted(true);
+      Histories.restoreCluster(script, voter);
+    }
+
+    assertThat(script.saveReport(voter).version()).isPositive();
   }
 
   @Test

@@ -47,6 +47,26 @@ class SuspendedPostTest {
         .isGreaterThanOrEqualTo(17_000 - LagIsReported.TOLERANCE_MILLIS);
   }
 
+  /** Until a peer answers, the post cannot tell a suspension from a step of its clock. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jumpOfTheWallClockCountsAsLagUntilAPeerAnswers(boolean isSuspension) {
+    Machine machine = script.others.get(0);
+    SimulatedNetwork.Cut outage = script.isolateMachines(machine);
+    if (isSuspension) {
+      machine.getProcess().suspendForMillis(17_000);
+    } else {
+      machine.wallOffsetMillis += 17_000;
+    }
+    script.runForMillis(100);
+    assertThat(getLagMillis(machine)).isGreaterThanOrEqualTo(17_000);
+
+    script.cluster.network.removeCut(outage);
+    script.runForMillis(isSuspension ? 10_000 : 2_000);
+
+    assertThat(getLagMillis(machine)).isLessThan(2_000);
+  }
+
   private static long getLagMillis(Machine machine) {
     return ScriptedCluster.getStatus(machine)
         .picture()
@@ -58,12 +78,7 @@ class SuspendedPostTest {
   @Test
   void reportThatWasAppliedDuringTheSuspensionIsNotAnsweredSuperseded() {
     suspendUnderLoad(script.cluster.getMachine(3));
-    try {
-      script.runForMillis(500);
-    } catch (Violation violation) {
-      // No peer has corrected this post's cluster time yet, so it cannot know its lag.
-      assertThat(violation).hasMessageStartingWith("LagIsReported");
-    }
+    script.runForMillis(500);
 
     script.runForMillis(7_000);
   }

@@ -295,9 +295,24 @@ class WrongClocksTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "two-posts-revive-old-track", message = "was saved before it started")
   void oldDiskRevivesNoTrackWhenTwoPostsStartWithASlowClock() {
     assertThat(Simulation.runSeed(705_012, null).failure()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void slowClockOfTwoIsRefutedByTheStoredTime(int slowPostId) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(2, 1);
+    script.runForMillis(5_000);
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    script.cluster.getMachine(slowPostId).wallOffsetMillis = -HOUR_MILLIS;
+    script.cluster.getMachine(slowPostId).hasAmbiguousIncarnations = true;
+
+    script.cluster.getMachines().forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+
+    assertClusterTimeIsTrue(script);
+    script.saveReport(script.owner);
   }
 
   private static ScriptedCluster createWithRadio(int satelliteCount) {

@@ -44,9 +44,9 @@ class AdminRefusalsApiTest extends ApiFixture {
             .mapToObj(index -> formatReport("shared-" + index, 1000, 1))
             .collect(Collectors.joining("\n")));
     submitReports(formatReport("clutter", 1000, 1));
+    token = "secret-administrator";
     await().until(() -> sendGet("/v1/tracks/clutter").status() == 200);
     post.isSuperseded = request -> request.trackId().startsWith("shared-");
-    token = "secret-administrator";
     String body = "{\"source\":\"sensor-1\"}";
 
     JsonNode first = sendRequest("POST", "/v1/admin/drop-source", body).getJson();
