@@ -11,7 +11,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "drop-source",
-    description = "Drop every track that only this source has described. Stop or revoke the source first.")
+    description =
+        "Drop every track that only this source has described. Stop or revoke the source first.")
 final class DropSourceCommand implements Callable<Integer> {
   private static final int MAX_IDLE_SECONDS = 10;
 

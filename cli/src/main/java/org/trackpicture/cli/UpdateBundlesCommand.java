@@ -1,14 +1,10 @@
 package org.trackpicture.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.trackpicture.server.config.ClusterDirectory;
-import org.trackpicture.server.config.ErrorMessages;
-import org.trackpicture.server.config.SignedRevocation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

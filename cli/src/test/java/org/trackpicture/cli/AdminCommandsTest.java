@@ -1,9 +1,5 @@
 package org.trackpicture.cli;
 
-import org.trackpicture.core.cluster.RosterPost;
-import org.trackpicture.core.cluster.Federate;
-import org.trackpicture.core.cluster.History;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -21,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,7 +27,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Eras;
+import org.trackpicture.core.cluster.Federate;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.server.config.ClusterDirectory;
 import org.trackpicture.server.config.ClusterFile;
@@ -299,7 +299,8 @@ class AdminCommandsTest {
             Federate.Quota.DEFAULT);
     Roster backup = recordBootstrap().withFederate(federate);
     List<RosterPost> posts = List.of(backup.getPost(0).toRetired(), backup.getPost(1));
-    recordRoster(backup.withMembers(3, posts, List.of("laptop")).withFederate(federate.toRevoked()));
+    recordRoster(
+        backup.withMembers(3, posts, List.of("laptop")).withFederate(federate.toRevoked()));
     roster =
         backup.withHistory(backup.history().createRestored(new UUID(0, 2), 2, 0, 1, List.of(1)));
 

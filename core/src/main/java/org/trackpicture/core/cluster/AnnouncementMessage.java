@@ -13,7 +13,8 @@ import org.trackpicture.core.messaging.SentAs;
  * @param priorUptimeMillis see {@link DuplicateProcessDetector#getPriorUptimeMillis}
  */
 @SentAs(MessageType.ANNOUNCEMENT)
-record AnnouncementMessage(boolean isGossip, int postId, long revision, Announcement announcement, long priorUptimeMillis)
+record AnnouncementMessage(
+    boolean isGossip, int postId, long revision, Announcement announcement, long priorUptimeMillis)
     implements Message {
   boolean isNewerThan(AnnouncementMessage other) {
     return isOfSameIncarnation(other)

@@ -151,7 +151,9 @@ public final class Announcements {
       return previous;
     }
     long revision = previous == null ? 0 : previous.revision() + 1;
-    AnnouncementMessage message = new AnnouncementMessage(false, postId, revision, own, duplicateDetector.getPriorUptimeMillis());
+    AnnouncementMessage message =
+        new AnnouncementMessage(
+            false, postId, revision, own, duplicateDetector.getPriorUptimeMillis());
     received.put(postId, message);
     gossip.addEntry(new AnnouncementMessage(true, postId, revision, own, 0));
     if (previous == null || !previous.announcement().hasSameEligibility(own)) {

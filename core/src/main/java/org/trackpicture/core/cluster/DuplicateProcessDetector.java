@@ -91,7 +91,8 @@ public final class DuplicateProcessDetector {
     long nowMillis = clock.getMonotonicMillis();
     Contact contact = contactsByPeerId.get(peerId);
     if (contact == null || contact.incarnationNumber() < incarnationNumber) {
-      contactsByPeerId.put(peerId, new Contact(incarnationNumber, nowMillis - peerPriorUptimeMillis, nowMillis));
+      contactsByPeerId.put(
+          peerId, new Contact(incarnationNumber, nowMillis - peerPriorUptimeMillis, nowMillis));
     } else if (contact.incarnationNumber() == incarnationNumber) {
       contactsByPeerId.put(
           peerId, new Contact(incarnationNumber, contact.startedMillis(), nowMillis));

@@ -2,6 +2,7 @@ package org.trackpicture.core.cluster;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.RecordCodec;
@@ -16,6 +17,9 @@ import org.trackpicture.core.wire.RecordCodec;
  * @param clusterVersion see {@link ClusterVersions}
  * @param firstStandbyOwnsBallot see {@link #getBallotOwner}
  * @param formerHolders present only in a grant of data formats 1 to 3
+ * @param resumedEpoch the epoch of the log with which a recovery from disks began this generation,
+ *     or 0. Cluster version 7 does not record it.
+ * @param resumedIndex the index of that log, without its generation
  */
 public record Grant(
     int shard,
@@ -27,7 +31,9 @@ public record Grant(
     int diskRecoveryCount,
     int clusterVersion,
     boolean firstStandbyOwnsBallot,
-    @Nullable FormerHolders formerHolders) {
+    @Nullable FormerHolders formerHolders,
+    int resumedEpoch,
+    long resumedIndex) {
   public static final int MAX_STANDBY_COUNT = 2;
 
   /** Why the epoch was proposed. The lower-case names are public; ordinals are in the formats. */
@@ -54,6 +60,33 @@ public record Grant(
     standbys = List.copyOf(standbys);
   }
 
+  /** Creates a grant that names no resumed log. */
+  public Grant(
+      int shard,
+      int epoch,
+      Incarnation owner,
+      List<Incarnation> standbys,
+      int generation,
+      Reason reason,
+      int diskRecoveryCount,
+      int clusterVersion,
+      boolean firstStandbyOwnsBallot,
+      @Nullable FormerHolders formerHolders) {
+    this(
+        shard,
+        epoch,
+        owner,
+        standbys,
+        generation,
+        reason,
+        diskRecoveryCount,
+        clusterVersion,
+        firstStandbyOwnsBallot,
+        formerHolders,
+        0,
+        0);
+  }
+
   /** Creates a grant of the first cluster version, whose generation lost no update. */
   public Grant(
       int shard,
@@ -68,6 +101,21 @@ public record Grant(
   /** Returns whether a forced recovery can have lost updates of {@code earlierGeneration}. */
   public boolean canLackUpdatesOf(int earlierGeneration) {
     return earlierGeneration < generation - diskRecoveryCount;
+  }
+
+  /**
+   * Returns whether this generation can lack saved updates of a log that ends at {@code logEpoch}
+   * and {@code logIndex}. A recovery from disks loses some only if those were old images.
+   */
+  public boolean canLackUpdatesOfLog(int logEpoch, long logIndex) {
+    int logGeneration = Generations.getGeneration(logIndex);
+    boolean isAfterResumedLog =
+        logGeneration < generation - 1
+            || logEpoch > resumedEpoch
+            || (logEpoch == resumedEpoch
+                && Generations.moveToGeneration(logIndex, 0) > resumedIndex);
+    return canLackUpdatesOf(logGeneration)
+        || (resumedEpoch > 0 && logGeneration < generation && isAfterResumedLog);
   }
 
   /** Returns the first standby. */

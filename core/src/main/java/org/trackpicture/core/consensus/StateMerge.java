@@ -251,7 +251,10 @@ final class StateMerge {
     Roster roster = localPost.getRoster();
     List<DiskIdentity> disks = getDisks(roster);
     return isQuorumRolledBack(otherOldCount)
-        || (!voter.isVoting() && isSoleVoter(roster) && hasWaitedForMembers() && !haveMembersAnswered())
+        || (!voter.isVoting()
+            && isSoleVoter(roster)
+            && hasWaitedForMembers()
+            && !haveMembersAnswered())
         || (!voter.isVoting()
             && !isSoleVoter(roster)
             && disks.size() + otherOldCount >= Consensus.getColdStartCount(roster.getVoterCount())

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
@@ -18,6 +19,8 @@ import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.PrepareRequest;
 import org.trackpicture.core.ownership.ShardMessages.ProposalNotice;
 import org.trackpicture.core.placement.PlacementPolicy;
+import org.trackpicture.core.replication.log.LogPosition;
+import org.trackpicture.core.track.Generations;
 
 /**
  * This post's proposal for the next epoch of one shard, and the last one that it was told of.
@@ -33,6 +36,7 @@ final class GrantProposer {
   private final Messenger messenger;
   private final Membership membership;
   private final Consensus consensus;
+  private final StoredLog storedLog;
   private final int shard;
   private @Nullable Grant grant;
   private @Nullable Grant ownProposal;
@@ -51,13 +55,14 @@ final class GrantProposer {
       Messenger messenger,
       Membership membership,
       Consensus consensus,
-      int shard) {
+      StoredLog storedLog) {
     this.clock = clock;
     this.links = links;
     this.messenger = messenger;
     this.membership = membership;
     this.consensus = consensus;
-    this.shard = shard;
+    this.storedLog = storedLog;
+    shard = storedLog.getShard();
   }
 
   void onGrant(Grant newGrant) {
@@ -88,6 +93,15 @@ final class GrantProposer {
   Grant createProposal(List<Incarnation> members, Grant.Reason reason) {
     boolean isForced = reason == Grant.Reason.FORCED_RECOVERY;
     int generationStep = isForced || reason == Grant.Reason.DISK_RECOVERY ? 1 : 0;
+    int clusterVersion =
+        Math.max(
+            membership.getRoster().clusterVersion(), grant == null ? 0 : grant.clusterVersion());
+    LogPosition resumed = LogPosition.NONE;
+    if (reason == Grant.Reason.DISK_RECOVERY && clusterVersion >= ClusterVersions.V8) {
+      resumed = storedLog.getPosition();
+    } else if (grant != null && generationStep == 0) {
+      resumed = new LogPosition(grant.resumedEpoch(), grant.resumedIndex());
+    }
     return new Grant(
         shard,
         getNextEpoch(),
@@ -96,10 +110,11 @@ final class GrantProposer {
         grant == null ? 0 : grant.generation() + generationStep,
         reason,
         grant == null || isForced ? 0 : grant.diskRecoveryCount() + generationStep,
-        Math.max(
-            membership.getRoster().clusterVersion(), grant == null ? 0 : grant.clusterVersion()),
+        clusterVersion,
         membership.isRadio(members.get(1).postId()),
-        null);
+        null,
+        resumed.epoch(),
+        Generations.moveToGeneration(resumed.index(), 0));
   }
 
   /**

@@ -41,7 +41,8 @@ final class LostUpdateResubmitter {
    */
   record PendingRestorations(int shard, int generation, List<Request.Restoration> states) {
     byte[] encodeRecord() {
-      return RecordLog.encodeRecord(RecordType.PENDING_RESTORATIONS, writer -> PackedCodec.write(this, writer));
+      return RecordLog.encodeRecord(
+          RecordType.PENDING_RESTORATIONS, writer -> PackedCodec.write(this, writer));
     }
   }
 
@@ -81,16 +82,10 @@ final class LostUpdateResubmitter {
             addAndStore(shard, generation, List.of(new Request.Restoration(state))));
   }
 
-  /**
-   * Call it before {@code grant} can delete or replace {@code log}. A recovery from disks loses
-   * nothing unless they are old images, which only a log that took no part in it can reveal.
-   *
-   * @param isLogRecovered whether the generation of {@code grant} began with all of {@code log}
-   */
-  void onGrant(Grant grant, ShardLog log, boolean isLogRecovered) {
-    int logGeneration = Generations.getGeneration(log.getIndex());
-    if (grant.canLackUpdatesOf(logGeneration)
-        || (logGeneration < grant.generation() && !isLogRecovered)) {
+  /** Call it before {@code grant} can delete or replace {@code storedLog}. */
+  void onGrant(Grant grant, StoredLog storedLog) {
+    ShardLog log = storedLog.getLog();
+    if (grant.canLackUpdatesOfLog(storedLog.getPosition().epoch(), log.getIndex())) {
       addAndStore(
           grant.shard(),
           grant.generation(),

@@ -67,19 +67,12 @@ public final class Ownership {
   public void onGrant(Grant grant) {
     ShardMember member = members.get(grant.shard());
 
-    lostUpdateResubmitter.onGrant(grant, member.getStoredLog().getLog(), isLogRecovered(grant));
+    lostUpdateResubmitter.onGrant(grant, member.getStoredLog());
     member.onGrant(grant);
     reconfigurationsByShard.put(grant.shard(), factory.createReconfiguration(member, grant));
     roleConfirmation.onGrant(grant);
     groupMembers = members.stream().filter(other -> !other.getPartners().isEmpty()).toList();
     updatePartners();
-  }
-
-  /** A member of a recovery from disks holds the recovered log, or a copy of it. */
-  private boolean isLogRecovered(Grant grant) {
-    return grant.getMemberIds().contains(localPost.getPostId())
-        || (reconfigurationsByShard.containsKey(grant.shard())
-            && getRecovery(grant.shard()).isLogIncludedIn(grant));
   }
 
   private void updatePartners() {

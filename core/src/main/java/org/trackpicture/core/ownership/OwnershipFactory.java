@@ -95,7 +95,8 @@ public final class OwnershipFactory {
   }
 
   LostUpdateResubmitter createLostUpdateResubmitter(Consumer<Request> resubmitter) {
-    return new LostUpdateResubmitter(clock, settings.precision(), recordLog, membership, dissemination, resubmitter);
+    return new LostUpdateResubmitter(
+        clock, settings.precision(), recordLog, membership, dissemination, resubmitter);
   }
 
   ObservationHistory getObservationHistory() {
@@ -134,8 +135,8 @@ public final class OwnershipFactory {
     return new StoredLog(shard, recordLog, clock);
   }
 
-  GrantProposer createGrantProposer(int shard) {
-    return new GrantProposer(clock, links, messenger, membership, consensus, shard);
+  GrantProposer createGrantProposer(StoredLog storedLog) {
+    return new GrantProposer(clock, links, messenger, membership, consensus, storedLog);
   }
 
   StandbyRole createStandbyRole(StoredLog log, CommitTracker commits, Grant grant) {

@@ -1,11 +1,10 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.facts.ShardRecord;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ExpiryTime;
@@ -14,6 +13,7 @@ import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.codec.TrackDecoder;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.facts.Restorations;
+import org.trackpicture.core.facts.ShardRecord;
 import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.TaskQueue;
@@ -114,7 +114,8 @@ final class ReplicaMerge {
     long watermark = dissemination.getWatermark(shard);
     LogBatch ownSnapshot = ownLog.createSnapshot();
     if (Math.max(watermark, ownLog.getIndex()) <= query.knownIndex()) {
-      if (ownSnapshot.records().isEmpty()) {
+      // All shards would wait for a radio's records. It resubmits its hidden facts afterwards.
+      if (ownSnapshot.records().isEmpty() || membership.hasRadioEnd(senderId)) {
         sender.accept(new byte[0]);
       } else {
         // The asker's index can be that of a replica, which has no records.

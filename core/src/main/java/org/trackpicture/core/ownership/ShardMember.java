@@ -90,7 +90,7 @@ final class ShardMember {
     sender = factory.createShardSender(storedLog);
     receiver = factory.createShardReceiver(storedLog, this::onEpochStored);
     copies = factory.createCandidateCopies(storedLog, sender);
-    proposer = factory.createGrantProposer(shard);
+    proposer = factory.createGrantProposer(storedLog);
     waitingRequests = new RequestQueue(clock, this::sequenceOrRefuse);
     storedLog.setBatchListener(copies::onBatchStored);
   }

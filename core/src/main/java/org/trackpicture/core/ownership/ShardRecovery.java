@@ -52,9 +52,6 @@ final class ShardRecovery {
   private long memberAliveMillis;
   private boolean hasRecoveredLog;
 
-  /** Whether the last merge that asked this post started from at least this post's log. */
-  private boolean isLogIncluded;
-
   ShardRecovery(
       Clock clock,
       Messenger messenger,
@@ -176,14 +173,7 @@ final class ShardRecovery {
   }
 
   void onReplicaQuery(int senderId, ReplicaQuery query) {
-    ShardLog log = member.getStoredLog().getLog();
-    isLogIncluded = query.knownIndex() < 0 || log.getIndex() <= query.knownIndex();
-    factory.createReplicaMerge(grant).answerQuery(senderId, query, log);
-  }
-
-  /** Returns whether {@code next} continues a recovery that lacks no entry of this post's log. */
-  boolean isLogIncludedIn(Grant next) {
-    return isLogIncluded && next.generation() == grant.generation() + 1;
+    factory.createReplicaMerge(grant).answerQuery(senderId, query, member.getStoredLog().getLog());
   }
 
   void onSummary(int senderId, LogSummary summary) {

@@ -36,7 +36,10 @@ public record PictureStatus(
             .map(
                 shard ->
                     new Shard(
-                        shard.trackCount, shard.watermark, shard.lagMillis + addedMillis, shard.withheld))
+                        shard.trackCount,
+                        shard.watermark,
+                        shard.lagMillis + addedMillis,
+                        shard.withheld))
             .toList());
   }
 

@@ -1,6 +1,5 @@
 package org.trackpicture.core.replication;
 
-import org.trackpicture.core.replication.replica.ShardReplica;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -9,6 +8,7 @@ import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.facts.Restorations;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -48,8 +48,7 @@ public final class RestorationTracker {
   private boolean isReplicaPastAnswer(Request.Restoration restoration) {
     Long answeredAtMillis = answeredAtMillisByState.get(createKey(restoration));
     return answeredAtMillis != null
-        && getShard(restoration).getAsOfMillis()
-            > answeredAtMillis + TimeBase.LAG_BOUND_MILLIS / 2;
+        && getShard(restoration).getAsOfMillis() > answeredAtMillis + TimeBase.LAG_BOUND_MILLIS / 2;
   }
 
   private AnswerKey createKey(Request.Restoration restoration) {

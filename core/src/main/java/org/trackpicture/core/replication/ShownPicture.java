@@ -285,7 +285,7 @@ final class ShownPicture {
     return merged != null
         && (ownerState == null
             || isReleased[getShard(shown)]
-            || !isOlder(shown, ownerState)
+            || ownerState.observation().time() <= shown.observation().time()
             || !merged.attributes().decisions().equals(ownerState.attributes().decisions()));
   }
 

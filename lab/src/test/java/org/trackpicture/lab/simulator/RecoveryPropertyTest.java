@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -33,18 +32,22 @@ class RecoveryPropertyTest {
   private static final Description EMERGENCY = new Description(null, null, null, "b-a-o-tbl");
 
   private enum Statement {
-    EMERGENCY(Attributes::isAlert),
-    CANCELLATION(attributes -> !attributes.isAlert()),
-    NAME(attributes -> attributes.label().equals("NAME")),
-    AFFILIATION(attributes -> attributes.affiliation() == Affiliation.HOSTILE),
-    AMENDMENT(attributes -> attributes.getShownLabel().equals("AMENDED")),
+    EMERGENCY,
+    CANCELLATION,
+    NAME,
+    AFFILIATION,
+    AMENDMENT,
     /** Only members hold it, and it shows once the first sensor retracts its own. */
-    SECOND_SENSOR(attributes -> attributes.affiliation() == Affiliation.HOSTILE);
+    SECOND_SENSOR;
 
-    private final Predicate<Attributes> isShown;
-
-    Statement(Predicate<Attributes> isShown) {
-      this.isShown = isShown;
+    boolean isShownIn(Attributes attributes) {
+      return switch (this) {
+        case EMERGENCY -> attributes.isAlert();
+        case CANCELLATION -> !attributes.isAlert();
+        case NAME -> attributes.label().equals("NAME");
+        case AFFILIATION, SECOND_SENSOR -> attributes.affiliation() == Affiliation.HOSTILE;
+        case AMENDMENT -> attributes.getShownLabel().equals("AMENDED");
+      };
     }
   }
 
@@ -245,8 +248,7 @@ class RecoveryPropertyTest {
               trackId ->
                   !statementsByTrackId
                       .get(trackId)
-                      .isShown
-                      .test(machine.getProcess().getPicture().get(trackId).attributes()))
+                      .isShownIn(machine.getProcess().getPicture().get(trackId).attributes()))
           .map(statementsByTrackId::get)
           .as("statements that %s lacks", machine)
           .isEmpty();

@@ -1,14 +1,13 @@
 package org.trackpicture.server.api;
 
-import org.trackpicture.server.collection.LruMap;
-import java.util.Collections;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.Set;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.post.PostStatus;
@@ -16,6 +15,7 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Permission;
+import org.trackpicture.server.collection.LruMap;
 import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.post.PostHandle;
@@ -109,7 +109,8 @@ final class DropSourceEndpoint {
 
   private void dropTracks(Exchange exchange, String source, Selection selection) {
     Set<String> keptIds = findKeptIds(source, selection.trackIds());
-    List<String> trackIds = selection.trackIds().stream().filter(id -> !keptIds.contains(id)).toList();
+    List<String> trackIds =
+        selection.trackIds().stream().filter(id -> !keptIds.contains(id)).toList();
     long nowMillis = post.getClusterTimeMillis();
     List<Request> requests =
         trackIds.stream()

@@ -1,22 +1,22 @@
 package org.trackpicture.server.config;
 
-import java.util.stream.Collectors;
-import java.math.BigInteger;
-import java.util.UUID;
-import java.util.Collection;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.History;
@@ -92,7 +92,9 @@ public final class ClusterDirectory {
   public void checkSameCluster(Roster roster) {
     History recorded = loadClusterFile().roster().history();
     History history = roster.history();
-    if (!recorded.isNone() && !history.isNone() && !getRootId(recorded).equals(getRootId(history))) {
+    if (!recorded.isNone()
+        && !history.isNone()
+        && !getRootId(recorded).equals(getRootId(history))) {
       throw new ConfigException(
           "the connected post has history "
               + history.formatId()
@@ -289,7 +291,8 @@ public final class ClusterDirectory {
               .formatUrl(http.tls());
     }
     ClusterFile cluster = loadClusterFile();
-    writeMembers(cluster, cluster.roster(), List.of(new PostLocation(postName, address, url, true)));
+    writeMembers(
+        cluster, cluster.roster(), List.of(new PostLocation(postName, address, url, true)));
   }
 
   /** Replaces a post's TLS certificate by one for its current hosts and {@code addedHosts}. */

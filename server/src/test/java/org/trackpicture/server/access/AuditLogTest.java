@@ -1,7 +1,7 @@
 package org.trackpicture.server.access;
 
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Result;
-import org.trackpicture.testing.ExpectedFailure;
 
 class AuditLogTest {
   private static final int ENTRY_COUNT = 20;

@@ -1,6 +1,5 @@
 package org.trackpicture.server.fanout;
 
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
@@ -77,6 +77,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
 
   /** If not null, every request is refused. */
   public volatile RefusalReason refusalReason;
+
   public volatile Predicate<Request> isSuperseded = request -> false;
 
   /** If not null, every submission throws it. */
