@@ -89,6 +89,7 @@ export interface TrackDetails extends TrackClaims {
   source?: string;
   /** The federate from which the position is. */
   origin?: string;
+  unshared_by?: string;
   /** The aliases, whose reports and decisions apply to this track. */
   merged_ids?: string[];
   dropped_at?: number;

@@ -122,7 +122,7 @@ export interface MapLabel {
 export type Absence =
   | { cause: "filtered" | "missing" }
   | { cause: "merged"; primaryId: string }
-  | { cause: "dropped" | "expired"; timeMillis: number; wasAlert: boolean };
+  | { cause: "dropped" | "expired" | "unshared"; timeMillis: number; wasAlert: boolean };
 
 export interface ListPage {
   /** Includes the rows of tracks that have left since the list was sorted. */

@@ -63,9 +63,9 @@ function getAbsence(picture: Picture, request: SceneRequest, slot: number | unde
   if (slot === undefined) return { cause: "missing" };
   const removal = picture.findRemoval(slot);
   if (removal?.drop) {
-    const { isExpired, droppedAtMillis } = removal.drop;
+    const { isExpired, isUnshared, droppedAtMillis } = removal.drop;
     return {
-      cause: isExpired ? "expired" : "dropped",
+      cause: isExpired ? "expired" : isUnshared ? "unshared" : "dropped",
       timeMillis: (isExpired ? 0 : droppedAtMillis) || removal.timeMillis || request.timeMillis,
       wasAlert: picture.table.isActiveAlert(slot),
     };

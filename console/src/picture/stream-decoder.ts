@@ -6,6 +6,7 @@ const LEAVE_RECORD = 3;
 const DROP_RECORD = 4;
 const MESSAGE_RECORD = 5;
 const EXPIRED_FLAG = 1;
+const UNSHARED_FLAG = 2;
 const POSITION_UNITS_PER_DEGREE = 1e7;
 /** Shared by all tracks that have no optional members. */
 const NO_DETAILS = {};
@@ -44,6 +45,8 @@ export interface Drop {
   droppedAtMillis: number;
   /** Whether the track ended only because it was no longer reported. */
   isExpired: boolean;
+  /** Whether it ended only because a federate stopped sharing it. */
+  isUnshared?: boolean;
 }
 
 /** `observation` is valid only during the call. */
@@ -131,9 +134,12 @@ export class StreamDecoder {
   }
 
   private readDrop(): Drop {
+    const droppedAtMillis = this.readFloat64();
+    const flags = this.readUint8();
     return {
-      droppedAtMillis: this.readFloat64(),
-      isExpired: (this.readUint8() & EXPIRED_FLAG) !== 0,
+      droppedAtMillis,
+      isExpired: (flags & EXPIRED_FLAG) !== 0,
+      ...(flags & UNSHARED_FLAG ? { isUnshared: true } : {}),
     };
   }
 

@@ -94,6 +94,8 @@ export function getNotes(track: TrackView, timeMillis: number): string[] {
     (track.flags & UNCONFIRMED_FLAG) !== 0 &&
       "Unconfirmed: recovered from a disk, and possibly out of date.",
     details.withdrawn && "Its sender has withdrawn it.",
+    details.unshared_by &&
+      `${capitalizeText(details.unshared_by)} stopped sharing an alert that can still be live.`,
     Math.abs(track.latitude) > MAX_LATITUDE &&
       "It is nearer to the pole than the map reaches, and is drawn at the map's edge.",
     details.undated && "Its sensor states no time, so the position can be older than its age.",
@@ -174,6 +176,8 @@ export function describeAbsence(absence: Absence, isFilterActive: boolean): stri
       return absence.wasAlert
         ? `The alert ended at ${formatTime(absence.timeMillis)}: it was cancelled or dropped.`
         : `Dropped at ${formatTime(absence.timeMillis)} by an operator or its sensor.`;
+    case "unshared":
+      return `Its federate stopped sharing it at ${formatTime(absence.timeMillis)}.${absence.wasAlert ? " The alert can still be live." : ""}`;
     case "expired":
       return `Expired at ${formatTime(absence.timeMillis)}: ${absence.wasAlert ? "the alert's validity ran out" : "it was no longer reported"}.`;
     case "missing":

@@ -79,13 +79,13 @@ export function encodeRemoval(
   type: "leave" | "drop",
   version: number,
   handle = 0,
-  { droppedAtMillis = 0, isExpired = false }: Partial<Drop> = {},
+  { droppedAtMillis = 0, isExpired = false, isUnshared = false }: Partial<Drop> = {},
 ): Buffer {
   const record = Buffer.alloc(22, type === "leave" ? 3 : 4);
   record.writeUInt32LE(handle, 1);
   record.writeDoubleLE(version, 5);
   record.writeDoubleLE(droppedAtMillis, 13);
-  record.writeUInt8(Number(isExpired), 21);
+  record.writeUInt8(Number(isExpired) + 2 * Number(isUnshared), 21);
   return type === "leave" ? record.subarray(0, 13) : record;
 }
 

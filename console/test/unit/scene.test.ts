@@ -191,6 +191,13 @@ test("the scene tells a dropped track from an expired, a filtered and an unknown
   );
 });
 
+test("the scene tells a track that a federate no longer shares from a dropped one", () => {
+  const picture = createPicture([{}]);
+  picture.onStatus({ ...CURRENT_STATUS, time: 1_800_000 });
+  applyRecords(picture, encodeRemoval("drop", 2, 0, { isUnshared: true }));
+  assert.equal(createScene(picture, "track=t0").absence?.cause, "unshared");
+});
+
 test("a search ignores case, spaces, hyphens and accents", () => {
   const picture = createPicture([{ label: "Żubr-1" }, { label: "ŁÓDŹ 2" }, { label: "VIPER3" }]);
   assert.deepEqual(

@@ -6,7 +6,6 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Origin;
 
@@ -53,21 +52,27 @@ public final class FederatedFacts {
   /**
    * Returns a federate that has stopped sharing a track or an alert which has not ended, or null.
    */
-  public static @Nullable String findUnsharingFederate(TrackFacts facts, ClusterSettings settings) {
-    for (Drop retraction : facts.drops()) {
+  public static @Nullable String findUnsharingFederate(TrackFacts facts) {
+    for (int index = 0; index < facts.drops().size(); index++) {
+      Drop retraction = facts.drops().get(index);
       if (!retraction.isByOperator() && isRetracted(facts, retraction.scope())) {
-        TrackView shown = TrackView.computeView(facts, settings);
-        TrackView shared =
-            TrackView.computeView(
-                facts.withDrops(
-                    facts.drops().stream().filter(drop -> !drop.equals(retraction)).toList()),
-                settings);
-        if (shared.isLive() != shown.isLive() || shared.alerts().size() > shown.alerts().size()) {
+        TrackFacts shared =
+            facts.withDrops(
+                facts.drops().stream().filter(drop -> !drop.equals(retraction)).toList());
+        int alertCount = new AlertOrder(facts).computeAlerts().size();
+        if (new AlertOrder(shared).computeAlerts().size() > alertCount
+            || (alertCount == 0 && isReported(shared) && !isReported(facts))) {
           return retraction.scope().cluster();
         }
       }
     }
     return null;
+  }
+
+  /** Returns whether a report has followed the drops. */
+  public static boolean isReported(TrackFacts facts) {
+    return facts.sources().stream()
+        .anyMatch(source -> source.lastReportAtMillis() > facts.getDroppedAtMillis(source.scope()));
   }
 
   /** Returns whether {@code event} is a stale mark that precedes, and so cancels, no alert. */

@@ -175,10 +175,7 @@ final class ImportAdmission {
     Scope scope = Scope.ofSource(source);
     TrackFacts others =
         MergedFacts.selectScopes(facts, other -> other.trackId().isEmpty() && !other.equals(scope));
-    return new AlertOrder(others).computeAlerts().isEmpty()
-        && others.sources().stream()
-            .allMatch(
-                other -> other.lastReportAtMillis() <= others.getDroppedAtMillis(other.scope()));
+    return new AlertOrder(others).computeAlerts().isEmpty() && !FederatedFacts.isReported(others);
   }
 
   /**

@@ -91,7 +91,7 @@ final class TrackExpiry {
             clusterTimeMillis - settings.expiryMillis());
     batch.collectTombstone(tombstone);
     // A federate can share such a track again with an unchanged position.
-    if (FederatedFacts.findUnsharingFederate(facts, settings) == null) {
+    if (FederatedFacts.findUnsharingFederate(facts) == null) {
       batch.addRecord(new CollectedId(Hashes.hashText(tombstone.id()), endedAtMillis));
     }
     versions.quota.onCollected(tombstone);

@@ -17,6 +17,7 @@ import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.facts.TrackView;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Markings;
@@ -153,7 +154,10 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     return claim != null
         && (claim.statedAtMillis() > facts.getDroppedAtMillis(source.scope())
             || source.scope().isFederated()
-            || claim.value().equals(ownView.values().getValue(Field.MARKING)));
+            || Stream.concat(
+                    Stream.of(ownView.values()),
+                    ownView.conflicts().stream().map(Conflict::description))
+                .anyMatch(values -> claim.value().equals(values.marking())));
   }
 
   /** The federate's own claim does not return to it, or the two would sustain it for ever. */

@@ -17,6 +17,7 @@ import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.facts.TrackView;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
@@ -49,27 +50,18 @@ record Statement(
   static Statement fromFacts(TrackFacts ownFacts, TrackView ownView, boolean isExpired) {
     Decisions amended = ownView.decisions();
     boolean isLive = ownView.isLive() && !isExpired;
-    boolean isReported =
-        isLive
-            && ownFacts.sources().stream()
-                .anyMatch(
-                    source ->
-                        source.lastReportAtMillis() > ownFacts.getDroppedAtMillis(source.scope()));
-    TrackFacts decisions =
-        TrackFacts.NONE
-            .withAmendments(Amendments.fromDecisions(amended))
-            .withDrops(
-                ownFacts.drops().stream()
-                    .filter(drop -> drop.scope().equals(Scope.OWN) && ownFacts.isInForce(drop))
-                    .map(
-                        drop ->
-                            new Drop(
-                                Scope.OWN,
-                                drop.isByOperator(),
-                                drop.droppedAtMillis(),
-                                drop.origin()))
-                    .reduce(TrackFacts.NONE, TrackFacts::joinDrop, TrackFacts::joinFacts)
-                    .drops());
+    boolean isReported = isLive && FederatedFacts.isReported(ownFacts);
+    // An operator's drop questions every earlier alert of one id, unlike those of a later alias.
+    boolean needsOrigin = !isLive || ownView.alerts().stream().anyMatch(Alert::isOrderUncertain);
+    TrackFacts decisions = TrackFacts.NONE.withAmendments(Amendments.fromDecisions(amended));
+    for (Drop drop : ownFacts.drops()) {
+      if (drop.scope().equals(Scope.OWN) && ownFacts.isInForce(drop)) {
+        Origin origin = needsOrigin ? drop.origin() : Origin.NONE;
+        decisions =
+            decisions.joinDrop(
+                new Drop(Scope.OWN, drop.isByOperator(), drop.droppedAtMillis(), origin));
+      }
+    }
     // A gateway of release 0.4.0 ends reports only by a drop.
     if (!isReported && ownFacts.getLastReportMillis() > decisions.getDroppedAtMillis(Scope.OWN)) {
       decisions =

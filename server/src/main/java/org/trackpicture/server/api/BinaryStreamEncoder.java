@@ -79,7 +79,12 @@ final class BinaryStreamEncoder implements StreamEncoder {
     if (hasDropTime && step.track().dropped()) {
       output
           .putLittleEndianDouble((double) context.getDroppedAtMillis(step.track()))
-          .putByte(step.track().isExpired() ? StreamRecords.EXPIRED_FLAG : 0);
+          .putByte(
+              step.track().isExpired()
+                  ? StreamRecords.EXPIRED_FLAG
+                  : TrackDetailsJson.findUnsharingFederate(step.track().attributes()).isEmpty()
+                      ? 0
+                      : StreamRecords.UNSHARED_FLAG);
     }
   }
 

@@ -53,6 +53,7 @@ final class JsonStreamEncoder implements StreamEncoder {
           .putInteger(context.getDroppedAtMillis(step.track()));
       String primaryId = Objects.requireNonNullElse(step.track().attributes().findPrimaryId(), "");
       TrackDetailsJson.writeText(TrackDetailsJson.MERGED_INTO, primaryId, output);
+      TrackDetailsJson.writeUnsharingFederate(step.track().attributes(), output);
     }
     if (step.track().isExpired()) {
       output.putBytes(EXPIRED);

@@ -18,5 +18,7 @@ public final class StreamRecords {
   /** Of a drop in version 3. */
   public static final int EXPIRED_FLAG = 1;
 
+  public static final int UNSHARED_FLAG = 2;
+
   private StreamRecords() {}
 }

@@ -4,6 +4,7 @@ import static org.trackpicture.server.fanout.OutputBuffer.encodeText;
 
 import java.util.List;
 import java.util.Objects;
+import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Alert;
@@ -41,6 +42,7 @@ final class TrackDetailsJson {
   private static final byte[] CONFLICT_START = encodeText("{\"source\":");
   private static final byte[] SOURCE = encodeText(",\"source\":");
   private static final byte[] ORIGIN = encodeText(",\"origin\":");
+  private static final byte[] UNSHARED_BY = encodeText(",\"unshared_by\":");
   private static final byte[] UNDATED = encodeText(",\"undated\":true");
   private static final byte[] REPORTED_AFFILIATION = encodeText(",\"reported_affiliation\":");
   private static final byte[] REPORTED_LABEL = encodeText(",\"reported_label\":");
@@ -98,6 +100,19 @@ final class TrackDetailsJson {
     }
     writeText(MERGED_INTO, Objects.requireNonNullElse(attributes.findPrimaryId(), ""), output);
     writeText(ORIGIN, Scope.ofSource(attributes.source()).cluster(), output);
+    writeUnsharingFederate(attributes, output);
+  }
+
+  static void writeUnsharingFederate(Attributes attributes, OutputBuffer output) {
+    writeText(UNSHARED_BY, findUnsharingFederate(attributes), output);
+  }
+
+  /** Returns an empty text unless a federate has stopped sharing the track or a live alert. */
+  static String findUnsharingFederate(Attributes attributes) {
+    return attributes.findPrimaryId() != null
+        ? ""
+        : Objects.requireNonNullElse(
+            FederatedFacts.findUnsharingFederate(attributes.facts().explicitFacts()), "");
   }
 
   private static void writeAlerts(

@@ -1,6 +1,7 @@
 package org.trackpicture.server.fanout;
 
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.TrackState;
 
@@ -50,6 +51,11 @@ public record EncodingContext(
    */
   public long getDroppedAtMillis(TrackState tombstone) {
     long droppedAtMillis = tombstone.attributes().getDroppedAtMillis();
+    long retractedAtMillis =
+        FederatedFacts.getLastDropMillis(tombstone.attributes().facts().explicitFacts());
+    if (retractedAtMillis > droppedAtMillis) {
+      droppedAtMillis = Math.max(retractedAtMillis, getObservedAtMillis(tombstone));
+    }
     return droppedAtMillis == 0
             || tombstone.isExpired()
             || tombstone.attributes().findPrimaryId() != null

@@ -182,7 +182,7 @@ public final class AlarmMonitor {
     return alarms;
   }
 
-  private static void addFederateAlarm(FederateStatus federate, List<Alarm> alarms) {
+  static void addFederateAlarm(FederateStatus federate, List<Alarm> alarms) {
     String subject = "federate " + federate.name();
     if (!federate.isConnected()) {
       alarms.add(
@@ -204,6 +204,17 @@ public final class AlarmMonitor {
               List.of(),
               List.of(),
               federate.importedCount()));
+    } else if (federate.refusedCount() > 0) {
+      alarms.add(
+          new Alarm(
+              Alarm.Kind.FEDERATE_LAGGING,
+              federate.refusedCount()
+                  + " tracks of "
+                  + subject
+                  + " exceed the quota or are refused",
+              List.of(),
+              List.of(),
+              federate.refusedCount()));
     }
   }
 

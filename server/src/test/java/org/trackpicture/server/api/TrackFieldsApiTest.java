@@ -13,6 +13,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.facts.Drop;
+import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
@@ -81,6 +84,26 @@ class TrackFieldsApiTest extends ApiFixture {
         "order_uncertain":true},\
         {"kind":"breach","alerted_at":1800000000000,"cot_type":"b-a-g","source":"fence"}]""");
     assertThat(track.get("cot_type").asText()).isEqualTo("b-a-o-tbl");
+  }
+
+  @Test
+  void retractedImportHasTheTimeOfItsRetractionAndNamesItsFederate() throws Exception {
+    String source = "federate:alpha";
+    TrackState track = FakePost.joinRequests(null, createReport(source, HOSTILE, 0));
+    publishVersion(track, 1);
+    Drop retraction = new Drop(Scope.ofSource(source), false, NOW_MILLIS + 900, Origin.NONE);
+    try (MessageStream stream = openStream("")) {
+      stream.readMessage();
+      stream.readMessage();
+
+      publishVersion(
+          FakePost.joinRequests(track, new Request.Facts("a", TrackFacts.NONE.joinDrop(retraction)))
+              .withDropped(true),
+          2);
+
+      assertThat(stream.readMessage().toString())
+          .contains("\"dropped_at\":1800000000900,\"unshared_by\":\"alpha\"");
+    }
   }
 
   @Test

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.federation.FederateStatus;
 import org.trackpicture.core.post.HistoryStatus;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.server.access.CertificateValidity;
@@ -40,6 +42,18 @@ class AlarmMonitorTest {
       assertThat(alarm.kind()).isEqualTo(kind);
       assertThat(alarm.detail()).endsWith("; osprey has a full or stalled disk");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "40, 1"})
+  void federatesRefusedTracksRaiseAnAlarm(int refusedCount, int expectedCount) {
+    List<Alarm> alarms = new ArrayList<>();
+
+    AlarmMonitor.addFederateAlarm(new FederateStatus("alpha", 0, 100, 10, refusedCount), alarms);
+
+    assertThat(alarms)
+        .hasSize(expectedCount)
+        .allMatch(alarm -> alarm.kind() == Alarm.Kind.FEDERATE_LAGGING);
   }
 
   @Test
