@@ -1,5 +1,7 @@
 package org.trackpicture.server.transport;
 
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.Roster;
 
 /**
@@ -8,7 +10,9 @@ import org.trackpicture.core.cluster.Roster;
  * finalize-upgrade} can therefore learn of it, unless it still runs the old build.
  */
 final class ChannelVersion {
-  private final PeerDirectory directory;
+  /** Null for a federate's gateway, whose channel does not follow the roster. */
+  private final @Nullable PeerDirectory directory;
+
   private final int peerId;
   private int version;
 
@@ -18,12 +22,26 @@ final class ChannelVersion {
     version = directory.getRoster().clusterVersion();
   }
 
+  private ChannelVersion() {
+    directory = null;
+    peerId = -1;
+    version = ClusterVersions.OLDEST;
+  }
+
+  /** Each cluster upgrades by itself, and gateways send the same messages in every version. */
+  static ChannelVersion createForFederate() {
+    return new ChannelVersion();
+  }
+
   int getVersion() {
     return version;
   }
 
   /** Follows the roster. Returns whether the version has changed to one that the peer may lack. */
   boolean updateVersion() {
+    if (directory == null) {
+      return false;
+    }
     int previousVersion = version;
     Roster roster = directory.getRoster();
     version = roster.clusterVersion();

@@ -91,7 +91,7 @@ final class FederateChannels {
                 localKeyPair,
                 remoteId,
                 TransportKeys.decodeKey(gateway.publicKey(), "publicKey")),
-            new ChannelVersion(directory, remoteId),
+            ChannelVersion.createForFederate(),
             new PeerAddress(socket, resolver, () -> {}),
             socket,
             null));

@@ -3,12 +3,16 @@ package org.trackpicture.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
@@ -81,11 +85,45 @@ class FederateChannelsTest {
     assertThat(received).isEmpty();
   }
 
+  @Test
+  void handshakeStatesAVersionThatThePreviousReleaseAccepts() throws IOException {
+    assertThat(localRoster.clusterVersion()).isEqualTo(ClusterVersions.NEWEST);
+    try (DatagramChannel gateway =
+        DatagramChannel.open().bind(TransportCluster.EPHEMERAL_ADDRESS)) {
+      gateway.configureBlocking(false);
+      String publicKey = TransportKeys.generateKeys().publicKey();
+      String address = "127.0.0.1:" + gateway.socket().getLocalPort();
+      local.transport.setRoster(
+          localRoster.withFederate(
+              createFederate(0, "old", new Federate.Gateway("old", address, publicKey, 1000))));
+      ByteBuffer packet = ByteBuffer.allocate(2_000);
+
+      cluster.runUntil(
+          () -> {
+            local.transport.sendFederateDatagram(publicKey, new byte[1]);
+            try {
+              return gateway.receive(packet) != null;
+            } catch (IOException exception) {
+              throw new UncheckedIOException(exception);
+            }
+          });
+
+      assertThat(Handshake.readVersion(packet.array())).isEqualTo(ClusterVersions.OLDEST);
+    }
+  }
+
   private Federate createFederate(int localId, int remoteId) {
     RosterPost gateway = cluster.posts.get(remoteId);
-    return new Federate(
+    return createFederate(
+        localId,
         "cluster" + remoteId,
-        List.of(new Federate.Gateway(gateway.name(), gateway.address(), gateway.publicKey(), 1000)),
+        new Federate.Gateway(gateway.name(), gateway.address(), gateway.publicKey(), 1000));
+  }
+
+  private static Federate createFederate(int localId, String name, Federate.Gateway gateway) {
+    return new Federate(
+        name,
+        List.of(gateway),
         "cluster" + localId,
         List.of("post" + localId),
         List.of(),
