@@ -31,7 +31,22 @@ enum ExportFormat {
                   "dropped",
                   "expired",
                   "compacted",
-                  "after_gap"))
+                  "after_gap",
+                  "leave",
+                  "no_fix",
+                  "withdrawn",
+                  "alerts",
+                  "amended",
+                  "amended_at",
+                  "earlier_amendment",
+                  "reported_affiliation",
+                  "reported_label",
+                  "conflicts",
+                  "merged_ids",
+                  "merged_into",
+                  "dropped_at",
+                  "revived_at",
+                  "origin"))
           .toList();
 
   String getStart() {
@@ -53,9 +68,8 @@ enum ExportFormat {
 
   String formatVersion(TrackVersion version, boolean isFirst) {
     Track track = version.track();
-    ObjectNode members =
-        Json.convertToTree(track)
-            .put("shown_at", version.shownAt())
+    ObjectNode members = Json.convertToTree(track).setAll((ObjectNode) version.members());
+    members
             .put("dropped", version.dropped())
             .put("expired", version.expired())
             .put("compacted", version.compacted())
@@ -69,12 +83,12 @@ enum ExportFormat {
 
   private static ObjectNode createFeature(Track track, ObjectNode members) {
     ObjectNode feature = JsonNodeFactory.instance.objectNode().put("type", "Feature");
-    feature
-        .putObject("geometry")
-        .put("type", "Point")
-        .putArray("coordinates")
-        .add(track.lon())
-        .add(track.lat());
+    if (members.has("no_fix")) {
+      feature.putNull("geometry");
+    } else {
+      ObjectNode geometry = feature.putObject("geometry").put("type", "Point");
+      geometry.putArray("coordinates").add(track.lon()).add(track.lat());
+    }
     return feature.set("properties", members);
   }
 
@@ -92,12 +106,16 @@ enum ExportFormat {
                                     ? member.getValue().asText()
                                     : member.getValue().toString())))
             .collect(Collectors.joining());
-    return "<Placemark><name>%s</name><TimeStamp><when>%s</when></TimeStamp><ExtendedData>%s</ExtendedData><Point><coordinates>%s,%s</coordinates></Point></Placemark>\n"
+    String point =
+        "<Point><coordinates>%s,%s</coordinates></Point>"
+            .formatted(
+                BigDecimal.valueOf(track.lon()).toPlainString(),
+                BigDecimal.valueOf(track.lat()).toPlainString());
+    return "<Placemark><name>%s</name><TimeStamp><when>%s</when></TimeStamp><ExtendedData>%s</ExtendedData>%s</Placemark>\n"
         .formatted(
             CotXml.escapeText(Objects.requireNonNullElse(track.label(), track.trackId())),
             Instant.ofEpochMilli(track.observedAt()),
             data,
-            BigDecimal.valueOf(track.lon()).toPlainString(),
-            BigDecimal.valueOf(track.lat()).toPlainString());
+            members.has("no_fix") ? "" : point);
   }
 }

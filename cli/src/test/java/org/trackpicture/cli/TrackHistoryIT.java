@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +60,74 @@ class TrackHistoryIT {
     }
   }
 
+  @Test
+  void exportHasEveryMemberAndFeedsBackAsThePictureThatWasExported() throws Exception {
+    try (InstalledArchive archive = new InstalledArchive(directory)) {
+      TrackPictureClient client =
+          new InstalledCluster(archive, directory, Map.of()).createClient("kestrel");
+      waitUntil(() -> client.getHistory().getTracksAt(Filter.ALL, getTimeMillis(client)));
+      createIncident(archive, client);
+      Map<String, String> expected =
+          Map.of(
+              "amended", "hostile 54.0 []",
+              "cancelled", "friend 54.0 []",
+              "both", "friend 54.0 [emergency, evacuation]",
+              "merged1", "friend 54.0 []",
+              "reused", "unknown 56.0 []",
+              "beacon", "unknown 0.0 [emergency]");
+      waitUntil(() -> assertThat(describeTracks(client, "x:")).isEqualTo(expected));
+
+      for (String name : List.of("in.csv", "in.geojson", "in.kml")) {
+        archive.runSuccessfully("export --post kestrel " + name);
+        assertThat(Files.readString(directory.resolve(name)))
+            .contains("merged_into", "reported_affiliation", "no_fix")
+            .doesNotContain("[0.0,0.0]", "<coordinates>0.0,0.0");
+      }
+      for (String input : List.of("a: in.csv", "b: in.geojson", "c: --replay --speed 20 in.csv")) {
+        archive.runSuccessfully("feed --post kestrel --id-prefix " + input);
+        String prefix = input.substring(0, 2) + "x:";
+        waitUntil(() -> assertThat(describeTracks(client, prefix)).as(input).isEqualTo(expected));
+      }
+    }
+  }
+
+  private void createIncident(InstalledArchive archive, TrackPictureClient client)
+      throws Exception {
+    long startMillis = getTimeMillis(client) - 30_000;
+    StringBuilder rows = new StringBuilder("track_id,observed_at,lat,lon,cot_type,new_track\n");
+    for (String id : List.of("amended", "cancelled", "both", "merged1", "merged2", "dropped", "reused")) {
+      rows.append("x:%s,%d,54,18,a-f-G,\n".formatted(id, startMillis));
+    }
+    for (String id : List.of("cancelled", "both", "dropped", "reused")) {
+      rows.append("x:%s,%d,54,18,b-a-o-tbl,\n".formatted(id, startMillis + 1_000));
+    }
+    rows.append("x:both,%d,54,18,b-r-f-h-c,\n".formatted(startMillis + 2_000));
+    rows.append("x:beacon,%d,0,0,b-a-o-tbl,\n".formatted(startMillis + 2_000));
+    rows.append("x:reused,%d,56,18,,true\n".formatted(startMillis + 20_000));
+    Files.writeString(directory.resolve("incident.csv"), rows);
+    archive.runSuccessfully("feed --post kestrel incident.csv");
+    waitUntil(() -> assertThat(client.findTrack("x:dropped")).get().matches(Track::alert));
+    client.amendAffiliation("x:amended", "hostile");
+    client.cancelAlert("x:cancelled", getTimeMillis(client), "emergency");
+    client.mergeTracks("x:merged2", "x:merged1");
+    client.dropTrack("x:dropped");
+  }
+
+  private static Map<String, String> describeTracks(TrackPictureClient client, String prefix)
+      throws IOException {
+    return client.getTracks(Filter.ALL).stream()
+        .filter(track -> track.trackId().startsWith(prefix))
+        .collect(
+            Collectors.toMap(
+                track -> track.trackId().substring(prefix.length()),
+                track ->
+                    "%s %s %s"
+                        .formatted(
+                            track.affiliation(),
+                            track.lat(),
+                            track.alerts().stream().map(alert -> alert.kind()).sorted().toList())));
+  }
+
   private void checkExports(InstalledArchive archive, int versionCount) throws Exception {
     assertThat(archive.runSuccessfully("export --post kestrel --since 30m out.csv"))
         .contains("Wrote " + versionCount + " versions", "The post has no history from");
@@ -66,7 +135,7 @@ class TrackHistoryIT {
     assertThat(rows).hasSize(1 + versionCount);
     assertThat(rows.get(versionCount))
         .contains(",0.0001,", "\"'=A<&\"\"B\"")
-        .endsWith("Z,true,false,false,false");
+        .contains("Z,true,false,false,false,");
     assertThat(archive.runCommand("export --post kestrel out.csv").output())
         .contains("already exists");
 

@@ -79,7 +79,8 @@ public final class TrackHistory {
                 line.path("dropped").asBoolean(),
                 line.path("expired").asBoolean(),
                 line.path("compacted").asBoolean(),
-                line.path("after_gap").asBoolean()));
+                line.path("after_gap").asBoolean(),
+                line));
       }
     }
     List<Gap> gaps = new ArrayList<>();

@@ -1,5 +1,7 @@
 package org.trackpicture.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
+
 /**
  * A version from a post's track history.
  *
@@ -7,6 +9,7 @@ package org.trackpicture.client;
  * @param dropped whether it ended the track; {@code expired} says that no request caused that
  * @param compacted whether the post has no record of the version before it
  * @param afterGap whether the post already showed it when it resumed recording at {@code shownAt}
+ * @param members everything that the post has sent, such as {@code merged_into}
  */
 public record TrackVersion(
     Track track,
@@ -14,4 +17,5 @@ public record TrackVersion(
     boolean dropped,
     boolean expired,
     boolean compacted,
-    boolean afterGap) {}
+    boolean afterGap,
+    JsonNode members) {}

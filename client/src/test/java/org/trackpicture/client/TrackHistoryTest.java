@@ -21,7 +21,7 @@ class TrackHistoryTest {
       post.addAnswer(
           200,
           LINE.formatted(3, ",'shown_at':5,'compacted':true,'after_gap':true"),
-          LINE.formatted(4, ",'shown_at':9,'dropped':true"));
+          LINE.formatted(4, ",'shown_at':9,'dropped':true,'merged_into':'k/0'"));
       List<TrackVersion> versions = new ArrayList<>();
 
       assertThat(
@@ -34,8 +34,9 @@ class TrackHistoryTest {
       assertThat(versions).map(version -> version.track().version()).containsExactly(3L, 4L);
       assertThat(versions)
           .containsExactly(
-              new TrackVersion(versions.get(0).track(), 5, false, false, true, true),
-              new TrackVersion(versions.get(1).track(), 9, true, false, false, false));
+              new TrackVersion(versions.get(0).track(), 5, false, false, true, true, versions.get(0).members()),
+              new TrackVersion(versions.get(1).track(), 9, true, false, false, false, versions.get(1).members()));
+      assertThat(versions.get(1).members().path("merged_into").asText()).isEqualTo("k/0");
     }
   }
 

@@ -79,9 +79,16 @@ public record FeedFileReader(
 
   private static void readReports(ReportReader reader, FileSink sink) throws IOException {
     ParsedReport parsed = reader.readReport();
-    sink.onIgnoredNames(reader.getIgnoredNames());
+    // The first record decides, so that other tables pay nothing for the check.
+    ExportedVersions versions =
+        reader.getExportedValues().isVersion() ? new ExportedVersions(sink) : null;
+    if (versions == null) {
+      sink.onIgnoredNames(reader.getIgnoredNames());
+    }
     for (; parsed != null; parsed = reader.readReport()) {
-      if (parsed instanceof SensorReport report) {
+      if (parsed instanceof SensorReport report && versions != null) {
+        versions.addVersion(report, reader.getExportedValues());
+      } else if (parsed instanceof SensorReport report) {
         sink.onRecord(report, report.observedAtMillis() + reader.getPositionAgeMillis());
       } else if (parsed instanceof ParsedReport.Invalid invalid) {
         if (invalid.feedEvent() != null) {
@@ -91,7 +98,9 @@ public record FeedFileReader(
         }
       }
     }
-    sink.onIgnoredNames(reader.getIgnoredNames());
+    if (versions == null) {
+      sink.onIgnoredNames(reader.getIgnoredNames());
+    }
   }
 
   private void readLines(InputStream input, FeedDecoder decoder, FeedSink sink) throws IOException {

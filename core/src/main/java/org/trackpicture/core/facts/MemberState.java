@@ -111,6 +111,10 @@ public final class MemberState {
     return keysById.get(id);
   }
 
+  public int getKeyCount() {
+    return keysById.size();
+  }
+
   CollectedIds getCollectedIds() {
     return collectedIds;
   }

@@ -436,6 +436,10 @@ public final class Sequencer {
     unsentRecords = isResending ? memberState.getTables().iterator() : Collections.emptyIterator();
   }
 
+  public boolean isResendingTables() {
+    return isResending;
+  }
+
   /** Call it only while the owner sequences requests. {@code nowMillis} is monotonic. */
   public void runDueTasks(long nowMillis) {
     if (isResending && resendInterval.isDue(nowMillis, RESEND_INTERVAL_MILLIS)) {

@@ -16,7 +16,7 @@ import org.trackpicture.core.wire.PackedCodec;
 /** Operations on lists of {@link ShardRecord}s, and their disk and wire form. */
 public final class ShardRecords {
   /** An urgent copy carries this many of each table's newest entries, in about 1 KB. */
-  static final int MAX_URGENT_ENTRY_COUNT = 32;
+  public static final int MAX_URGENT_ENTRY_COUNT = 32;
 
   static final int ID_HASH_BYTES = 3;
 
@@ -28,16 +28,20 @@ public final class ShardRecords {
 
   private ShardRecords() {}
 
-  /** Replaces all but the newest keys and collected ids of {@code snapshot} by their floors. */
   public static List<ShardRecord> removeTables(List<ShardRecord> snapshot) {
+    return removeTables(snapshot, MAX_URGENT_ENTRY_COUNT);
+  }
+
+  /** Replaces all but the newest keys and collected ids of {@code snapshot} by their floors. */
+  public static List<ShardRecord> removeTables(List<ShardRecord> snapshot, int maxKeyCount) {
     List<ShardRecord> records = new ArrayList<>(snapshot);
     records.removeIf(
         record ->
             record instanceof StoredKey
                 || record instanceof CollectedId
                 || record instanceof Floors);
-    long keyMillis = addNewest(snapshot, StoredKey.class, StoredKey::decidedAtMillis, records);
-    long collectedMillis = addNewest(snapshot, CollectedId.class, CollectedId::timeMillis, records);
+    long keyMillis = addNewest(snapshot, StoredKey.class, StoredKey::decidedAtMillis, maxKeyCount, records);
+    long collectedMillis = addNewest(snapshot, CollectedId.class, CollectedId::timeMillis, MAX_URGENT_ENTRY_COUNT, records);
     Floors floors = findFloors(snapshot).raiseTo(keyMillis, collectedMillis);
     if (!floors.equals(MemberState.NO_FLOORS)) {
       records.add(floors);
@@ -50,13 +54,14 @@ public final class ShardRecords {
       List<ShardRecord> records,
       Class<T> type,
       ToLongFunction<T> getTimeMillis,
+      int maxCount,
       List<ShardRecord> output) {
     PriorityQueue<T> newest = new PriorityQueue<>(Comparator.comparingLong(getTimeMillis));
     long floorMillis = 0;
     for (ShardRecord record : records) {
       if (type.isInstance(record)
           && newest.add(type.cast(record))
-          && newest.size() > MAX_URGENT_ENTRY_COUNT) {
+          && newest.size() > maxCount) {
         floorMillis = Math.max(floorMillis, getTimeMillis.applyAsLong(newest.remove()));
       }
     }

@@ -129,6 +129,10 @@ final class OwnerRole {
     return lastCommit != null && lastCommit.position().epoch() == grant.epoch();
   }
 
+  boolean isResendingTables() {
+    return sequencer.isResendingTables();
+  }
+
   boolean isStopped() {
     return stoppedAtMillis != 0;
   }

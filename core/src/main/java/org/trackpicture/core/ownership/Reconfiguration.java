@@ -419,6 +419,13 @@ final class Reconfiguration {
                     partnerMonitor.mayBeCutOffWith(partner.postId())
                         || partnerMonitor.assessPartner(partner) != Verdict.HEALTHY)) {
       plannedIds = placement.selectNextGroup(grant, owner.isInstalled());
+      // A radio or a draining post cannot keep the shard for that long.
+      if (member.owesKeys()
+          && partners.stream().anyMatch(partner -> plannedIds.indexOf(partner.postId()) == 0)
+          && !membership.isDraining(local.postId())
+          && !membership.isRadio(local.postId())) {
+        plannedIds = List.of();
+      }
       setCandidates(
           plannedIds.stream().filter(postId -> !grant.getMemberIds().contains(postId)).toList(),
           false);

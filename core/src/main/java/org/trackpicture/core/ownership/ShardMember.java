@@ -132,6 +132,12 @@ final class ShardMember {
     return partners;
   }
 
+  /** Returns whether a standby that became the owner now would have lost keys for good. */
+  boolean owesKeys() {
+    sender.hasOmittedKeys &= ownerRole == null || ownerRole.isResendingTables();
+    return sender.hasOmittedKeys;
+  }
+
   boolean hasProposed() {
     return proposer.getOwnProposal() != null;
   }

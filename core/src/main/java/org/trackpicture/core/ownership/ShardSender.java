@@ -71,6 +71,9 @@ final class ShardSender {
   private long attemptCount;
   private boolean areCopiesUrgent;
 
+  /** Whether a standby can lack keys of this log. The owner resets it once it has resent them. */
+  boolean hasOmittedKeys;
+
   ShardSender(
       Background background,
       ClusterSettings settings,
@@ -221,8 +224,10 @@ final class ShardSender {
     }
     transfer.unsentChunks = null;
     // The owner logs the tables again in each epoch, so saving need not wait for them.
+    int maxKeyCount = pacer.getMaxUrgentKeyCount(transfer.receiverId);
+    hasOmittedKeys |= isUrgent && storedLog.getLog().getMemberState().getKeyCount() > maxKeyCount;
     transfer.tasks.addTask(
-        () -> chunks.encodeChunk(/* omitsTables= */ isUrgent),
+        () -> chunks.encodeChunk(/* omitsTables= */ isUrgent, maxKeyCount),
         chunk -> {
           messenger.sendToMember(transfer.receiverId, chunk);
           pacer.recordChunk(chunks.start.grant(), transfer.receiverId, chunk.getByteCount());

@@ -2,6 +2,7 @@ package org.trackpicture.core.ownership;
 
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.facts.ShardRecords;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.Channel;
@@ -17,6 +18,8 @@ final class TransferPacer {
 
   /** A post that drains is about to stop, and the shards that it still holds then stall. */
   private static final double DRAIN_LINK_FRACTION = 0.8;
+
+  private static final int BYTES_PER_KEY = 20;
 
   private final Clock clock;
   private final Links links;
@@ -37,6 +40,14 @@ final class TransferPacer {
         ? queuedBytes < MAX_URGENT_QUEUE_BYTES
         : queuedBytes <= Network.MAX_DATAGRAM_BYTES
             && clock.getMonotonicMillis() >= nextChunkMillis;
+  }
+
+  /** Returns the number of keys that delay an urgent copy by about 100 ms. */
+  int getMaxUrgentKeyCount(int receiverId) {
+    return (int)
+        Math.max(
+            ShardRecords.MAX_URGENT_ENTRY_COUNT,
+            membership.getPathBytesPerSecond(receiverId) / 10 / BYTES_PER_KEY);
   }
 
   long getQueuedBytes(int receiverId) {

@@ -113,10 +113,9 @@ public final class HistoryBenchmark {
         });
     printTimes(
         "picture at a time",
-        index -> {
-          var unused = reader.readPicture(durationMillis * (index + 1) / READ_COUNT).orElseThrow();
-        });
-    List<TrackState> lastPicture = reader.readPicture(durationMillis).orElseThrow();
+        index -> reader.readPicture(durationMillis * (index + 1) / READ_COUNT, track -> {}));
+    List<TrackState> lastPicture = new ArrayList<>();
+    reader.readPicture(durationMillis, lastPicture::add);
     if (lastPicture.size() != liveTracksById.size()
         || !lastPicture.stream().allMatch(track -> track.equals(liveTracksById.get(track.id())))) {
       throw new IllegalStateException("the picture at " + durationMillis + " ms is not the last");

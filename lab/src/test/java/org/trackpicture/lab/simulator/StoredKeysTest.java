@@ -3,6 +3,7 @@ package org.trackpicture.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,39 @@ class StoredKeysTest {
     script.healAndConverge();
 
     assertFirstResult();
+  }
+
+  /** An urgent copy on a satellite link carries the first number of keys, but not the second. */
+  @ParameterizedTest
+  @ValueSource(ints = {4_000, 7_000})
+  void homeShardThatReturnsAfterARestartKeepsItsKeys(int keyCount) {
+    ScriptedCluster satellites = ScriptedCluster.createSatellites(3, 1);
+    satellites.cluster.invariants.removeIf(OverloadTest::needsHistory);
+    int shard = satellites.cluster.getShardCount() - 1;
+    Machine home = satellites.cluster.getMachine(satellites.cluster.getGrant(shard).owner().postId());
+    String trackId = satellites.workload.getTrackId(shard, 100);
+    satellites.awaitResult(satellites.workload.submitReport(home, trackId));
+    IntFunction<Request> createAmendment =
+        key ->
+            new Request.Amendment(
+                trackId, key, satellites.workload.createOrigin(), 1, false, null, true, "A");
+    for (int key = 1; key <= keyCount; key++) {
+      satellites.cluster.submitRequests(home, List.of(createAmendment.apply(key)));
+      satellites.runForMillis(3);
+    }
+    home.crashProcess();
+    satellites.runForMillis(5_000);
+    satellites.cluster.getMachines().stream()
+        .filter(machine -> !machine.equals(home))
+        .forEach(Machine::crashProcess);
+    satellites.cluster.getMachines().forEach(Machine::clearFaults);
+    satellites.runForMillis(90_000);
+
+    assertThat(satellites.cluster.getGrant(shard).owner().postId()).isEqualTo(home.postId);
+    assertThat(
+            satellites.awaitResult(
+                satellites.cluster.submitRequests(home, List.of(createAmendment.apply(keyCount + 1))).get(0)))
+        .isInstanceOf(Result.Saved.class);
   }
 
   /** A new decision and a repetition of a lost one are the same request. */

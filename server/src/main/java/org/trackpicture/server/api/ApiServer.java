@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -38,6 +39,7 @@ import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.metrics.PostMetrics;
 import org.trackpicture.server.outbox.Outbox;
 import org.trackpicture.server.post.PostHandle;
+import org.trackpicture.server.post.SpareHeap;
 
 /** A post's HTTP server: event loops for the connections, and workers for blocking requests. */
 public final class ApiServer implements AutoCloseable {
@@ -71,8 +73,13 @@ public final class ApiServer implements AutoCloseable {
               Collectors.toMap(
                   kind -> kind,
                   kind ->
-                      createWorkers(
-                          "history-reader", kind.threadCount, WORKER_QUEUE_CAPACITY / 16)));
+                      new ThreadPoolExecutor(
+                          0,
+                          HistoryEndpoints.ReadKind.MAX_READ_COUNT,
+                          1,
+                          TimeUnit.MINUTES,
+                          new SynchronousQueue<>(),
+                          new DefaultThreadFactory("history-reader", true))));
 
   private final PostMetrics metrics;
   private final Router router;
@@ -86,6 +93,7 @@ public final class ApiServer implements AutoCloseable {
       Outbox outbox,
       TrackArchive archive,
       DuplicateMonitor duplicates,
+      SpareHeap spareHeap,
       AccessControl accessControl) {
     eventLoops =
         ArrivalWatermark.createEventLoops(
@@ -124,7 +132,7 @@ public final class ApiServer implements AutoCloseable {
                 workers)
             .getRoutes());
     HistoryEndpoints history =
-        new HistoryEndpoints(clusterSettings, post, fanOut, archive, historyReaders::get);
+        new HistoryEndpoints(clusterSettings, post, fanOut, archive, spareHeap, historyReaders::get);
     routes.addAll(history.getRoutes());
     routes.addAll(
         new PictureEndpoints(clusterSettings, post, fanOut, statusDocument, limits, history)
@@ -177,6 +185,7 @@ public final class ApiServer implements AutoCloseable {
       Outbox outbox,
       TrackArchive archive,
       DuplicateMonitor duplicates,
+      SpareHeap spareHeap,
       AccessControl accessControl)
       throws IOException {
     ApiSettings.Tls tls = settings.tls();
@@ -187,7 +196,7 @@ public final class ApiServer implements AutoCloseable {
                 tls.certificateFile(), tls.privateKeyFile(), null, post::getClusterTimeMillis);
     ApiServer server =
         new ApiServer(
-            settings, clusterSettings, post, fanOut, outbox, archive, duplicates, accessControl);
+            settings, clusterSettings, post, fanOut, outbox, archive, duplicates, spareHeap, accessControl);
     server.bindSocket(settings, serverTls, accessControl);
     return server;
   }

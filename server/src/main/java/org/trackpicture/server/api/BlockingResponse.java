@@ -2,39 +2,57 @@ package org.trackpicture.server.api;
 
 import io.netty.util.concurrent.Future;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.StreamSink;
 import org.trackpicture.server.task.TaskErrors;
 
-/** A body that a worker produces only as fast as the client reads it. */
+/**
+ * A body that a worker produces only as fast as the client reads it. The worker holds a permit while
+ * it computes, but not while it waits for the client, so slow clients delay nobody else.
+ */
 final class BlockingResponse {
   private static final int PART_BYTES = 64 * 1024;
 
   /** A body with few results is sent at this interval, which also detects a closed connection. */
   private static final long SEND_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final StreamSink sink;
+  private final Supplier<StreamSink> startStream;
+  private final Semaphore permits;
   private final OutputBuffer output = new OutputBuffer();
-  private long sentAtNanos = System.nanoTime();
+  private @Nullable StreamSink sink;
+  private long sentAtNanos;
 
-  private BlockingResponse(StreamSink sink) {
-    this.sink = sink;
+  private BlockingResponse(Supplier<StreamSink> startStream, Semaphore permits) {
+    this.startStream = startStream;
+    this.permits = permits;
   }
 
-  /** If {@code producer} fails, the connection closes without the body's end. */
-  static void sendBody(StreamSink sink, Consumer<BlockingResponse> producer) {
-    BlockingResponse response = new BlockingResponse(sink);
+  /**
+   * The response starts with its first part. An earlier failure of {@code producer} reaches the
+   * caller, and a later one closes the connection without the body's end.
+   */
+  static void sendBody(
+      Supplier<StreamSink> startStream, Semaphore permits, Consumer<BlockingResponse> producer) {
+    BlockingResponse response = new BlockingResponse(startStream, permits);
+    response.acquirePermit();
     try {
       producer.accept(response);
-      response.sendPart();
-      sink.finishStream(false);
-    } catch (CancellationException exception) {
-      sink.finishStream(true);
+      response.sendPart().finishStream(false);
     } catch (RuntimeException | Error error) {
-      TaskErrors.logError(error);
-      sink.finishStream(true);
+      if (response.sink == null) {
+        throw error;
+      }
+      if (!(error instanceof CancellationException || error instanceof ProblemException)) {
+        TaskErrors.logError(error);
+      }
+      response.sink.finishStream(true);
+    } finally {
+      permits.release();
     }
   }
 
@@ -47,13 +65,23 @@ final class BlockingResponse {
     return output;
   }
 
-  private void sendPart() {
+  private StreamSink sendPart() {
+    if (sink == null) {
+      sink = startStream.get();
+    }
     Future<?> write = sink.sendData(output.copyToByteBuf());
     output.clear();
-    if (!write.awaitUninterruptibly(Exchange.UNREAD_RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        || !write.isSuccess()) {
+    permits.release();
+    write.awaitUninterruptibly(Exchange.UNREAD_RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    acquirePermit();
+    if (!write.isSuccess()) {
       throw new CancellationException("the client has stopped reading");
     }
+    return sink;
+  }
+
+  private void acquirePermit() {
+    permits.acquireUninterruptibly();
     sentAtNanos = System.nanoTime();
   }
 }

@@ -103,12 +103,13 @@ public final class CsvEncoder implements StreamEncoder {
 
   /** A spreadsheet would round a time in Unix milliseconds to six digits. */
   private static String formatCell(String column, JsonNode value) {
-    if (column.endsWith("_at")) {
+    if (column.endsWith("_at") && value.isNumber()) {
       return Instant.ofEpochMilli(value.asLong()).toString();
     }
-    if (value.isTextual()) {
-      String prefix = FORMULA_START.matcher(value.asText()).lookingAt() ? "'" : "";
-      return '"' + prefix + value.asText().replace("\"", "\"\"") + '"';
+    if (value.isTextual() || value.isContainerNode()) {
+      String text = value.isTextual() ? value.asText() : value.toString();
+      String prefix = FORMULA_START.matcher(text).lookingAt() ? "'" : "";
+      return '"' + prefix + text.replace("\"", "\"\"") + '"';
     }
     return value.isNumber()
         ? value.decimalValue().stripTrailingZeros().toPlainString()

@@ -5,10 +5,18 @@ import static org.trackpicture.server.fanout.OutputBuffer.encodeText;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.math.BigInteger;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,22 +34,25 @@ import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.Step;
 import org.trackpicture.server.fanout.StreamEncoder;
 import org.trackpicture.server.post.PostHandle;
+import org.trackpicture.server.post.SpareHeap;
 import org.trackpicture.server.report.InvalidReportException;
 import org.trackpicture.server.report.ReportFields;
-import org.trackpicture.server.report.UtcTimes;
 
 /** Reads of the track history: the versions of a period, and the picture at a time. */
 final class HistoryEndpoints {
-  /** A picture and an export each decode all tracks, which takes about 26 MB. */
+  /** Each kind has its own threads, of which only {@code activeCount} decode at a time. */
   enum ReadKind {
     TRACK(4),
     PICTURE(2),
     EXPORT(2);
 
-    final int threadCount;
+    /** A read keeps its thread until the client has taken the response. */
+    static final int MAX_READ_COUNT = 64;
 
-    ReadKind(int threadCount) {
-      this.threadCount = threadCount;
+    final int activeCount;
+
+    ReadKind(int activeCount) {
+      this.activeCount = activeCount;
     }
   }
 
@@ -56,24 +67,37 @@ final class HistoryEndpoints {
   private static final byte[] SHOWN_AT = encodeText(",\"shown_at\":");
   private static final byte[] DROPPED = encodeText(",\"dropped\":true");
   private static final byte[] AFTER_GAP = encodeText(",\"after_gap\":true");
+  private static final byte[] LEAVE = encodeText(",\"leave\":true");
+
+  private interface Query {
+    /** {@code untilMillis} is no later than the present. */
+    void writeBody(ArchiveReader reader, long untilMillis, BlockingResponse response);
+  }
 
   private final ClusterSettings settings;
   private final PostHandle post;
   private final FanOut fanOut;
   private final TrackArchive archive;
+  private final SpareHeap spareHeap;
   private final Function<ReadKind, Executor> readers;
+  private final Map<ReadKind, Semaphore> permitsByKind = new EnumMap<>(ReadKind.class);
 
   HistoryEndpoints(
       ClusterSettings settings,
       PostHandle post,
       FanOut fanOut,
       TrackArchive archive,
+      SpareHeap spareHeap,
       Function<ReadKind, Executor> readers) {
     this.settings = settings;
     this.post = post;
     this.fanOut = fanOut;
     this.archive = archive;
+    this.spareHeap = spareHeap;
     this.readers = readers;
+    for (ReadKind kind : ReadKind.values()) {
+      permitsByKind.put(kind, new Semaphore(kind.activeCount, true));
+    }
   }
 
   List<Route> getRoutes() {
@@ -103,33 +127,29 @@ final class HistoryEndpoints {
       throw ProblemException.createBadRequest(
           "at " + atMillis + " is after the cluster time " + nowMillis);
     }
+    // These headers describe the present.
+    PictureEndpoints.STATE_HEADERS.forEach(exchange.getResponseHeaders()::remove);
     runReader(
         exchange,
         ReadKind.PICTURE,
-        unused -> {
-          long timeMillis = Math.min(atMillis, post.getClusterTimeMillis());
-          List<TrackState> tracks =
-              archive
-                  .createReader(timeMillis)
-                  .readPicture(timeMillis)
-                  .orElseThrow(
-                      () ->
-                          new ProblemException(
-                              HttpResponseStatus.NOT_FOUND,
-                              "this post has no history at " + atMillis + "; another may have it"));
+        mediaType,
+        atMillis,
+        (reader, timeMillis, response) -> {
           EncodingContext context =
               new EncodingContext(settings, post.getStatus(), timeMillis, false);
-          BlockingResponse.sendBody(
-              exchange.startStream(mediaType),
-              response -> {
-                for (TrackState track : tracks) {
-                  if (filter.matches(track)) {
-                    encoder.encodeUpdate(
-                        new Step(0, track, 0, null), context, response.getOutput());
-                  }
+          Consumer<TrackState> writeTrack =
+              track -> {
+                OutputBuffer output = response.getOutput();
+                if (filter.matches(track)) {
+                  encoder.encodeUpdate(new Step(0, track, 0, null), context, output);
                 }
-                encoder.encodeSynced(context, response.getOutput());
-              });
+              };
+          if (!reader.readPicture(timeMillis, writeTrack)) {
+            throw new ProblemException(
+                HttpResponseStatus.NOT_FOUND,
+                "this post has no history at " + atMillis + "; another may have it");
+          }
+          encoder.encodeSynced(context, response.getOutput());
         });
   }
 
@@ -146,46 +166,70 @@ final class HistoryEndpoints {
     runReader(
         exchange,
         trackId == null ? ReadKind.EXPORT : ReadKind.TRACK,
-        unused ->
-            sendVersions(
-                exchange,
-                trackId,
-                filter,
-                new Period(sinceMillis, Math.min(untilMillis, post.getClusterTimeMillis()))));
+        MediaTypes.NDJSON,
+        untilMillis,
+        (reader, timeMillis, response) -> {
+          Period period = new Period(sinceMillis, timeMillis);
+          ArchiveReader intactReader = reader.excludeDamage(trackId, period);
+          List<Period> gaps = intactReader.findGaps(period);
+          if (!gaps.isEmpty()) {
+            exchange.getResponseHeaders().set(GAPS_HEADER, formatGaps(gaps));
+          }
+          intactReader.readVersions(trackId, period, createVersionWriter(filter, response));
+        });
   }
 
   /** The reader must see every version that was saved before the request. */
-  private void runReader(Exchange exchange, ReadKind kind, Route.Handler handler) {
+  private void runReader(
+      Exchange exchange, ReadKind kind, String mediaType, long untilMillis, Query query) {
+    Route.Handler handler =
+        unused ->
+            BlockingResponse.sendBody(
+                () -> exchange.startStream(mediaType),
+                Objects.requireNonNull(permitsByKind.get(kind)),
+                response -> runQuery(query, untilMillis, response));
     exchange.continueWhenDone(
         fanOut.awaitCycle(), unused -> exchange.runHandlerOn(readers.apply(kind), handler));
   }
 
-  private void sendVersions(
-      Exchange exchange, @Nullable String trackId, TrackFilter filter, Period period) {
-    ArchiveReader reader =
-        archive.createReader(period.untilMillis()).excludeDamage(trackId, period);
-    List<Period> gaps = reader.findGaps(period);
-    if (!gaps.isEmpty()) {
-      exchange.getResponseHeaders().set(GAPS_HEADER, formatGaps(gaps));
+  private void runQuery(Query query, long untilMillis, BlockingResponse response) {
+    long timeMillis = Math.min(untilMillis, post.getClusterTimeMillis());
+    try (SpareHeap.Reservation reservation = spareHeap.createReservation()) {
+      LongConsumer reserveBytes =
+          byteCount -> {
+            if (!reservation.tryResize(byteCount)) {
+              throw new ProblemException(
+                  HttpResponseStatus.SERVICE_UNAVAILABLE,
+                  "the picture and other reads leave less than the "
+                      + byteCount
+                      + " bytes of memory that this read needs; repeat it later, or enlarge the smallest heap");
+            }
+          };
+      query.writeBody(
+          archive.createReader(timeMillis).withMemoryCheck(reserveBytes), timeMillis, response);
+    } catch (ArchiveReader.IncompleteReadException exception) {
+      throw new ProblemException(
+          HttpResponseStatus.SERVICE_UNAVAILABLE, exception.getMessage() + "; repeat the request");
     }
+  }
+
+  /** The first version that no longer matches is sent too, because it can end an alert. */
+  private ArchiveReader.VersionHandler createVersionWriter(
+      TrackFilter filter, BlockingResponse response) {
     PostStatus status = post.getStatus();
-    BlockingResponse.sendBody(
-        exchange.startStream(MediaTypes.NDJSON),
-        response ->
-            reader.readVersions(
-                trackId,
-                period,
-                (step, shownAtMillis, isAfterGap) -> {
-                  // Each version checks the connection, also one that the filter rejects.
-                  OutputBuffer output = response.getOutput();
-                  if (filter.matches(step.track().withDropped(false))) {
-                    writeVersion(
-                        step,
-                        isAfterGap,
-                        new EncodingContext(settings, status, shownAtMillis, false),
-                        output);
-                  }
-                }));
+    return (step, shownAtMillis, isAfterGap) -> {
+      // Each version checks the connection, also one that the filter rejects.
+      OutputBuffer output = response.getOutput();
+      boolean matches = filter.matches(step.track().withDropped(false));
+      if (matches || (step.previous() != null && filter.matches(step.previous()))) {
+        EncodingContext context = new EncodingContext(settings, status, shownAtMillis, false);
+        writeVersion(step, isAfterGap, context, output);
+        if (!matches && !step.track().dropped()) {
+          output.putBytes(LEAVE);
+        }
+        output.putByte('}').putByte('\n');
+      }
+    };
   }
 
   private static void writeVersion(
@@ -205,7 +249,6 @@ final class HistoryEndpoints {
     if (isAfterGap) {
       output.putBytes(AFTER_GAP);
     }
-    output.putByte('}').putByte('\n');
   }
 
   /** The last item covers all gaps beyond the limit. */
@@ -223,14 +266,16 @@ final class HistoryEndpoints {
     if (text == null) {
       return defaultMillis;
     }
-    long millis =
-        text.matches("[0-9]{1,19}")
-            ? new BigInteger(text).min(BigInteger.valueOf(MAX_TIME_MILLIS)).longValueExact()
-            : UtcTimes.parseMillis(text).orElse(-1);
-    if (millis < 0) {
+    if (text.matches("[0-9]{1,19}")) {
+      return new BigInteger(text).min(BigInteger.valueOf(MAX_TIME_MILLIS)).longValueExact();
+    }
+    try {
+      // A query turns the unescaped plus sign of an offset into a space.
+      String time = text.replaceFirst(" (?=\\d\\d:\\d\\d$)", "+").replace(' ', 'T');
+      return Math.max(0, OffsetDateTime.parse(time).toInstant().toEpochMilli());
+    } catch (DateTimeParseException | ArithmeticException exception) {
       throw new InvalidReportException(
           name, text, "is neither Unix milliseconds nor a time such as 2027-01-15T08:00:00Z");
     }
-    return millis;
   }
 }

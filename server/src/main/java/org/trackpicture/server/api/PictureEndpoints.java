@@ -40,6 +40,10 @@ final class PictureEndpoints {
   /** A post that reaches its peers catches up sooner, and until then clients try another post. */
   private static final long STORED_PICTURE_DELAY_MILLIS = 10_000;
 
+  private static final String STATE_HEADER = "Trackpicture-State";
+  private static final String LAG_HEADER = "Trackpicture-Lag-Ms";
+  static final List<String> STATE_HEADERS = List.of(STATE_HEADER, LAG_HEADER, UNREACHABLE_HEADER);
+
   private static final String ALLOW_STALE = "allow_stale";
   private static final List<String> PARAMETER_NAMES =
       Stream.concat(
@@ -110,8 +114,8 @@ final class PictureEndpoints {
                   .reduce(status.picture().lagMillis(), Math::max);
           exchange
               .getResponseHeaders()
-              .set("Trackpicture-State", ReportFields.getPublicName(status.state()))
-              .set("Trackpicture-Lag-Ms", lagMillis);
+              .set(STATE_HEADER, ReportFields.getPublicName(status.state()))
+              .set(LAG_HEADER, lagMillis);
           setShardsHeader(exchange, UNREACHABLE_HEADER, unreachableShards);
           handler.handleRequest(exchange);
         });

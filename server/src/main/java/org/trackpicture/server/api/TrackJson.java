@@ -44,7 +44,9 @@ final class TrackJson {
   private static final byte[] FEATURE_START = encodeText("{\"type\":\"Feature\",\"id\":");
   private static final byte[] GEOMETRY_START =
       encodeText(",\"geometry\":{\"type\":\"Point\",\"coordinates\":[");
-  private static final byte[] PROPERTIES_START = encodeText("]},\"properties\":");
+  private static final byte[] PROPERTIES_START = encodeText(",\"properties\":");
+  private static final byte[] NO_GEOMETRY = encodeText(",\"geometry\":null");
+  private static final byte[] NO_FIX = encodeText(",\"no_fix\":true");
   private static final int CENTIMETRES_PER_METRE = 100;
 
   /** Writes one track as a JSON value. */
@@ -62,10 +64,15 @@ final class TrackJson {
   /** Writes a GeoJSON feature. */
   static void writeFeature(TrackState track, EncodingContext context, OutputBuffer output) {
     int unitsPerDegree = context.settings().precision().positionUnitsPerDegree;
-    output.putBytes(FEATURE_START).putJsonString(track.id()).putBytes(GEOMETRY_START);
-    output.putDecimal(track.observation().longitude(), unitsPerDegree).putByte(',');
-    output.putDecimal(track.observation().latitude(), unitsPerDegree).putBytes(PROPERTIES_START);
-    writeObject(track, context, output);
+    output.putBytes(FEATURE_START).putJsonString(track.id());
+    if (hasFix(track)) {
+      output.putBytes(GEOMETRY_START);
+      output.putDecimal(track.observation().longitude(), unitsPerDegree).putByte(',');
+      output.putDecimal(track.observation().latitude(), unitsPerDegree).putByte(']').putByte('}');
+    } else {
+      output.putBytes(NO_GEOMETRY);
+    }
+    writeObject(track, context, output.putBytes(PROPERTIES_START));
     output.putByte('}');
   }
 
@@ -98,8 +105,17 @@ final class TrackJson {
     output.putBytes(TRACK_ID).putJsonString(track.id());
     output.putBytes(OBSERVED_AT).putInteger(context.getObservedAtMillis(track));
     writeMotion(track.observation(), context.settings().precision(), output);
+    if (!hasFix(track)) {
+      output.putBytes(NO_FIX);
+    }
     writeAttributes(track.attributes(), output);
     TrackDetailsJson.writeMembers(track.attributes(), unsavedAlerts, output);
+  }
+
+  /** A track that only an alert without a fix has created is at 0, 0. */
+  private static boolean hasFix(TrackState track) {
+    return track.observation().hasFix(track.attributes().quality())
+        || track.attributes().facts().facts().getLastReportMillis() != 0;
   }
 
   private static void writeAge(TrackState track, EncodingContext context, OutputBuffer output) {

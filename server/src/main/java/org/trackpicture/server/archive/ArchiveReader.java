@@ -2,12 +2,15 @@ package org.trackpicture.server.archive;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +22,7 @@ import org.trackpicture.server.fanout.Step;
 /** Queries of the segments that existed at one moment. Its methods block on the disk. */
 public final class ArchiveReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveReader.class);
+  private static final int PICTURE_PART_COUNT = 16;
 
   /** Receives versions, oldest first. */
   public interface VersionHandler {
@@ -26,17 +30,41 @@ public final class ArchiveReader {
      * Receives one version.
      *
      * @param isAfterGap whether the version was first shown at an unknown earlier time, at which
-     *     the post was not recording
+     *     the post was not recording. A track that ended then has its last version as a tombstone.
      */
     void handleVersion(Step step, long shownAtMillis, boolean isAfterGap);
   }
 
+  /** A file has become unreadable after the gaps were listed, usually because it was deleted. */
+  public static final class IncompleteReadException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private IncompleteReadException(Segment segment, Exception cause) {
+      super(
+          "the history from %d to %d became unreadable during the read"
+              .formatted(segment.period().sinceMillis(), segment.period().untilMillis()),
+          cause);
+      logDamage(segment, cause);
+    }
+  }
+
   private final List<Segment> segments;
   private final Precision precision;
+  private final LongConsumer memoryCheck;
 
   ArchiveReader(List<Segment> segments, Precision precision) {
+    this(segments, precision, byteCount -> {});
+  }
+
+  private ArchiveReader(List<Segment> segments, Precision precision, LongConsumer memoryCheck) {
     this.segments = segments;
     this.precision = precision;
+    this.memoryCheck = memoryCheck;
+  }
+
+  /** {@code newCheck} gets the bytes that a query holds as they grow, and can throw to end it. */
+  public ArchiveReader withMemoryCheck(LongConsumer newCheck) {
+    return new ArchiveReader(segments, precision, newCheck);
   }
 
   /**
@@ -50,14 +78,14 @@ public final class ArchiveReader {
         intactSegments.add(segment);
         continue;
       }
-      try (SegmentReader reader = new SegmentReader(segment, precision, trackId)) {
+      try (SegmentReader reader = new SegmentReader(segment, precision, trackId, memoryCheck)) {
         Optional.ofNullable(reader.findIntactPart(period.untilMillis()))
             .ifPresent(intactSegments::add);
       } catch (IOException exception) {
         logDamage(segment, exception);
       }
     }
-    return new ArchiveReader(intactSegments, precision);
+    return new ArchiveReader(intactSegments, precision, memoryCheck);
   }
 
   /** Returns the parts of {@code period} that no segment covers, in order. */
@@ -82,17 +110,27 @@ public final class ArchiveReader {
     return gaps;
   }
 
-  /** Returns the live tracks at {@code atMillis}, or nothing if that time cannot be read. */
-  public Optional<List<TrackState>> readPicture(long atMillis) {
+  /**
+   * Passes on the live tracks at {@code atMillis}, or returns false if that time has no readable
+   * record. It holds only a part of the picture at a time.
+   */
+  public boolean readPicture(long atMillis, Consumer<TrackState> handler) {
     Optional<Segment> found =
-        segments.stream()
+        excludeDamage(null, new Period(atMillis, atMillis)).segments.stream()
             .filter(segment -> segment.period().containsTime(atMillis))
             .reduce((earlier, later) -> later);
-    if (found.isEmpty()) {
-      return Optional.empty();
+    for (int part = 0; part < PICTURE_PART_COUNT && found.isPresent(); part++) {
+      readPicturePart(found.get(), atMillis, part).stream()
+          .filter(track -> !track.dropped())
+          .forEach(handler);
     }
-    try (SegmentReader reader = new SegmentReader(found.get(), precision, null)) {
-      ChunkHeader header = skipChunks(reader, atMillis + 1);
+    return found.isPresent();
+  }
+
+  private Collection<TrackState> readPicturePart(Segment segment, long atMillis, int part) {
+    try (SegmentReader reader = new SegmentReader(segment, precision, null, memoryCheck)) {
+      reader.selectBuckets(bucket -> bucket % PICTURE_PART_COUNT == part);
+      ChunkHeader header = reader.skipChunks(atMillis + 1, track -> {});
       Map<String, TrackState> tracksById = new LinkedHashMap<>();
       reader.getLiveTracks().forEach(track -> tracksById.put(track.id(), track));
       for (ShownState state : header == null ? List.<ShownState>of() : reader.readChunk(header)) {
@@ -100,16 +138,15 @@ public final class ArchiveReader {
           tracksById.put(state.track().id(), state.track());
         }
       }
-      return Optional.of(tracksById.values().stream().filter(track -> !track.dropped()).toList());
+      return tracksById.values();
     } catch (IOException | MalformedDataException exception) {
-      logDamage(found.get(), exception);
-      return Optional.empty();
+      throw new IncompleteReadException(segment, exception);
     }
   }
 
   /**
    * Passes on the versions of {@code trackId}, or of every track if that is null, that the post
-   * first showed in {@code period}. The rest of a damaged or deleted file counts as a gap.
+   * first showed in {@code period}. Call {@link #excludeDamage} first.
    */
   public void readVersions(@Nullable String trackId, Period period, VersionHandler handler) {
     VersionScan scan = new VersionScan(period, handler);
@@ -118,73 +155,16 @@ public final class ArchiveReader {
       boolean isAfterGap = segment.period().sinceMillis() != recordedUntilMillis;
       recordedUntilMillis = segment.period().untilMillis();
       if (period.overlapsPeriod(segment.period())) {
-        try (SegmentReader reader = new SegmentReader(segment, precision, trackId)) {
+        try (SegmentReader reader = new SegmentReader(segment, precision, trackId, memoryCheck)) {
           scan.readSegment(reader, isAfterGap);
         } catch (IOException | MalformedDataException exception) {
-          logDamage(segment, exception);
-          recordedUntilMillis = Long.MIN_VALUE;
+          throw new IncompleteReadException(segment, exception);
         }
       }
     }
-  }
-
-  /** Returns the header of the first chunk that reaches {@code timeMillis}, or null. */
-  private static @Nullable ChunkHeader skipChunks(SegmentReader reader, long timeMillis)
-      throws IOException {
-    ChunkHeader header = reader.peekHeader();
-    while (header != null && header.period().untilMillis() < timeMillis) {
-      reader.skipChunk(header);
-      header = reader.peekHeader();
-    }
-    return header;
   }
 
   static void logDamage(Segment segment, Exception cause) {
     LOGGER.warn("cannot read all of {}: {}", segment.file(), cause.toString());
-  }
-
-  /** Follows each live track's last version through the segments of one query. */
-  private static final class VersionScan {
-    private final Period period;
-    private final VersionHandler handler;
-    private Map<String, Long> versionsById = new HashMap<>();
-
-    VersionScan(Period period, VersionHandler handler) {
-      this.period = period;
-      this.handler = handler;
-    }
-
-    void readSegment(SegmentReader reader, boolean isAfterGap) throws IOException {
-      ChunkHeader header = skipChunks(reader, period.sinceMillis());
-      if (header != null && reader.getOffset() == 0) {
-        for (ShownState state : reader.readChunk(header)) {
-          if (isAfterGap
-              && state.track().version() != versionsById.getOrDefault(state.track().id(), 0L)) {
-            handleState(state, true);
-          }
-        }
-        header = reader.peekHeader();
-      }
-      versionsById = new HashMap<>();
-      reader.getLiveTracks().forEach(track -> versionsById.put(track.id(), track.version()));
-      while (header != null && header.period().sinceMillis() <= period.untilMillis()) {
-        reader.readChunk(header).forEach(state -> handleState(state, false));
-        header = reader.peekHeader();
-      }
-    }
-
-    private void handleState(ShownState state, boolean isAfterGap) {
-      TrackState track = state.track();
-      Long previousVersion =
-          track.dropped()
-              ? versionsById.remove(track.id())
-              : versionsById.put(track.id(), track.version());
-      if (period.containsTime(state.shownAtMillis())) {
-        handler.handleVersion(
-            new Step(0, track, previousVersion == null ? 0 : previousVersion, null),
-            state.shownAtMillis(),
-            isAfterGap);
-      }
-    }
   }
 }

@@ -11,10 +11,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.LogDecoder;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.track.TrackWeight;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.MalformedDataException;
 
@@ -24,15 +28,29 @@ final class SegmentReader implements Closeable {
     void handleFrame(int bucket, byte[] timeBytes, byte[] frame);
   }
 
+  /** The models of one decoder. */
+  private static final int BYTES_PER_BUCKET = 100_000;
+
+  /** A decoder's track, and the copy of it that a query keeps across segments. */
+  private static final int BYTES_PER_TRACK = 1_100;
+
+  private static final int CHECK_INTERVAL_BYTES = 1 << 20;
+
   private final Segment segment;
   private final Precision precision;
   private final @Nullable String trackId;
   private final FileChannel channel;
   private final Map<Integer, LogDecoder> decodersByBucket = new HashMap<>();
+  private final Map<Integer, Integer> slotCountsByBucket = new HashMap<>();
+  private final LongConsumer memoryCheck;
+  private IntPredicate isSelectedBucket = bucket -> true;
+  private long heldByteCount;
+  private long checkedByteCount;
   private long offset;
 
   /** Reads only {@code trackId}, or every track if that is null. */
-  SegmentReader(Segment segment, Precision precision, @Nullable String trackId) throws IOException {
+  SegmentReader(Segment segment, Precision precision, @Nullable String trackId, LongConsumer memoryCheck) throws IOException {
+    this.memoryCheck = memoryCheck;
     this.segment = segment;
     this.precision = precision;
     this.trackId = trackId;
@@ -72,11 +90,22 @@ final class SegmentReader implements Closeable {
         : null;
   }
 
-  /** Applies the next chunk to {@link #getLiveTracks}. */
-  void skipChunk(ChunkHeader header) throws IOException {
-    readFrames(
-        header,
-        (bucket, timeBytes, frame) -> getDecoder(bucket).decodeFrame(frame, (slot, t) -> {}));
+  /** Limits a read of every track to some buckets. */
+  void selectBuckets(IntPredicate isSelected) {
+    isSelectedBucket = isSelected;
+  }
+
+  /**
+   * Applies the chunks that end before {@code timeMillis} to {@link #getLiveTracks}, and returns the
+   * next one's header, or null. {@code onTrack} gets their states, in order within each track.
+   */
+  @Nullable ChunkHeader skipChunks(long timeMillis, Consumer<TrackState> onTrack) throws IOException {
+    ChunkHeader header = peekHeader();
+    while (header != null && header.period().untilMillis() < timeMillis) {
+      readFrames(header, (bucket, timeBytes, frame) -> decodeFrame(bucket, frame, onTrack));
+      header = peekHeader();
+    }
+    return header;
   }
 
   /**
@@ -102,7 +131,7 @@ final class SegmentReader implements Closeable {
     }
   }
 
-  /** As {@link #skipChunk}, and returns the states in the order of their times. */
+  /** Applies the next chunk, and returns its states in the order of their times. */
   List<ShownState> readChunk(ChunkHeader header) throws IOException {
     List<ShownState> states = new ArrayList<>();
     List<TrackState> tracks = new ArrayList<>();
@@ -110,7 +139,7 @@ final class SegmentReader implements Closeable {
         header,
         (bucket, timeBytes, frame) -> {
           tracks.clear();
-          getDecoder(bucket).decodeFrame(frame, (slot, track) -> tracks.add(track));
+          decodeFrame(bucket, frame, tracks::add);
           addStates(header, tracks, BitSet.valueOf(timeBytes), states);
         });
     states.sort(Comparator.comparingLong(ShownState::shownAtMillis));
@@ -168,7 +197,9 @@ final class SegmentReader implements Closeable {
     while (index.hasRemaining() && (trackId == null || bucket <= selectedBucket)) {
       bucket += index.readUnsignedInt();
       int byteCount = index.readUnsignedInt();
-      if (trackId == null || bucket == selectedBucket) {
+      if (trackId == null && !isSelectedBucket.test(bucket)) {
+        frames.position(Math.min(frames.limit(), frames.position() + byteCount));
+      } else if (trackId == null || bucket == selectedBucket) {
         ByteBuffer source = trackId == null ? frames : readBytes(channel, frameOffset, byteCount);
         ByteReader frame = new ByteReader(ChunkHeader.readChecked(source, byteCount));
         handler.handleFrame(bucket, frame.readBytes(), frame.readRemainingBytes());
@@ -178,8 +209,24 @@ final class SegmentReader implements Closeable {
     offset += header.getChunkBytes();
   }
 
-  private LogDecoder getDecoder(int bucket) {
-    return decodersByBucket.computeIfAbsent(bucket, unused -> new LogDecoder(precision, List.of()));
+  private void decodeFrame(int bucket, byte[] frame, Consumer<TrackState> onTrack) {
+    heldByteCount += decodersByBucket.containsKey(bucket) ? 0 : BYTES_PER_BUCKET;
+    int knownSlotCount = slotCountsByBucket.getOrDefault(bucket, 0);
+    decodersByBucket
+        .computeIfAbsent(bucket, unused -> new LogDecoder(precision, List.of()))
+        .decodeFrame(
+            frame,
+            (slot, track) -> {
+              if (slot >= knownSlotCount && slot >= slotCountsByBucket.getOrDefault(bucket, 0)) {
+                slotCountsByBucket.put(bucket, slot + 1);
+                heldByteCount += (long) BYTES_PER_TRACK * TrackWeight.computeWeight(track);
+              }
+              onTrack.accept(track);
+            });
+    if (heldByteCount > checkedByteCount) {
+      checkedByteCount = heldByteCount + CHECK_INTERVAL_BYTES;
+      memoryCheck.accept(checkedByteCount);
+    }
   }
 
   private static @Nullable ChunkHeader findHeader(FileChannel channel, long position)

@@ -15,17 +15,20 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.config.SecretFiles;
 
 /**
- * The segment files, numbered in the order of writing, and their limits. Nothing is synced, so that
- * the log never waits for this data. Only the archive's thread changes files.
+ * The segment files, numbered in the order of writing, and their limits. Only the archive's thread changes files.
  */
 final class SegmentStore {
   /** The number in the suffix is the format's. */
   private static final String SUFFIX = ".segment1";
 
+  /** A power loss costs at most this much. The log's syncs can wait for these, so they are rare. */
+  private static final long SYNC_INTERVAL_MILLIS = 5_000;
+
   private final Path directory;
   private final ArchiveSettings settings;
   private final NavigableMap<Path, Segment> segmentsByFile = new ConcurrentSkipListMap<>();
   private long nextFileNumber;
+  private long syncedUntilMillis;
   private @Nullable Segment openSegment;
 
   SegmentStore(Path directory, ArchiveSettings settings) {
@@ -64,7 +67,15 @@ final class SegmentStore {
 
   /** Ends the open segment, so that the next chunk starts a file. */
   void endSegment() {
+    Segment ended = openSegment;
     openSegment = null;
+    if (ended != null) {
+      try (FileChannel channel = FileChannel.open(ended.file(), StandardOpenOption.WRITE)) {
+        channel.force(false);
+      } catch (IOException exception) {
+        ArchiveReader.logDamage(ended, exception);
+      }
+    }
   }
 
   /** After an exception, the caller must end the segment. */
@@ -79,6 +90,10 @@ final class SegmentStore {
     try (FileChannel channel = FileChannel.open(segment.file(), StandardOpenOption.APPEND)) {
       while (chunk.hasRemaining()) {
         channel.write(chunk);
+      }
+      if (Math.abs(period.untilMillis() - syncedUntilMillis) >= SYNC_INTERVAL_MILLIS) {
+        channel.force(false);
+        syncedUntilMillis = period.untilMillis();
       }
     } catch (IOException exception) {
       if (segment.byteCount() == 0) {

@@ -102,6 +102,7 @@ public final class TrackArchive implements AutoCloseable {
   public void close() {
     if (!executor.isShutdown()) {
       executor.execute(this::writeBatches);
+      executor.execute(store::endSegment);
       executor.shutdown();
     }
     try {

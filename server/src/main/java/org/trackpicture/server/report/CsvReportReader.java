@@ -3,7 +3,10 @@ package org.trackpicture.server.report;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,7 @@ public final class CsvReportReader implements ReportReader {
   private final InputContext context;
   private @Nullable Table table;
   private boolean hasFoundHeader;
+  private List<String> lastCells = List.of();
 
   /** The refusal of the rows below a further header that is incomplete. */
   private @Nullable String headerError;
@@ -74,6 +78,19 @@ public final class CsvReportReader implements ReportReader {
   @Override
   public long getPositionAgeMillis() {
     return table == null ? 0 : table.builder().getPositionAgeMillis();
+  }
+
+  @Override
+  public ExportedValues getExportedValues() {
+    List<String> names = table == null ? List.of() : table.header().getNames();
+    Map<String, String> textsByName = new HashMap<>();
+    for (int index = 0; index < Math.min(names.size(), lastCells.size()); index++) {
+      String name = names.get(index).toLowerCase(Locale.ROOT);
+      if (ExportedValues.NAMES.contains(name) && !lastCells.get(index).isEmpty()) {
+        textsByName.put(name, removeFormulaGuard(lastCells.get(index)));
+      }
+    }
+    return new ExportedValues(textsByName);
   }
 
   /** Returns whether {@code line} names every required column. */
@@ -146,6 +163,7 @@ public final class CsvReportReader implements ReportReader {
       headerError = null;
       return null;
     }
+    lastCells = cells;
     builder.addError(headerError);
     builder.addError(header.describeUnreadMinutes(cells));
     readCells(cells, header.getNames(), builder);

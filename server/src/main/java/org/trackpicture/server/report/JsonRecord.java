@@ -1,8 +1,10 @@
 package org.trackpicture.server.report;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -53,6 +55,8 @@ final class JsonRecord {
   private @Nullable GeoJsonPoint geometry;
   private boolean hasSkippedReports;
   private long positionAgeMillis;
+  private final Map<String, String> exportedTexts = new HashMap<>();
+  private ExportedValues exportedValues = ExportedValues.NONE;
 
   JsonRecord(InputContext context) {
     this.context = context;
@@ -180,7 +184,22 @@ final class JsonRecord {
     hasSkippedReports |=
         parser.isExpectedStartArrayToken() && JsonReportReader.ENVELOPE_KEYS.contains(key);
     context.ignoredNames().addName(key);
-    parser.skipChildren();
+    if (context.optionalValues().refusesReports() || !ExportedValues.NAMES.contains(key)) {
+      parser.skipChildren();
+      return;
+    }
+    StringWriter json = new StringWriter();
+    if (parser.currentToken().isStructStart()) {
+      try (JsonGenerator generator = JsonReports.FACTORY.createGenerator(json)) {
+        generator.copyCurrentStructure(parser);
+      }
+    }
+    exportedTexts.put(key, parser.currentToken().isStructEnd() ? json.toString() : parser.getText());
+  }
+
+  /** Returns those of the last record that was built. */
+  ExportedValues getExportedValues() {
+    return exportedValues;
   }
 
   /** Dates the record with the time of its envelope, unless it has a time of its own. */
@@ -250,6 +269,8 @@ final class JsonRecord {
       }
     }
     builder.addError(error);
+    exportedValues =
+        exportedTexts.isEmpty() ? ExportedValues.NONE : new ExportedValues(Map.copyOf(exportedTexts));
     clearRecord();
     ParsedReport report = builder.buildReport(positionName, position);
     positionAgeMillis = builder.getPositionAgeMillis();
@@ -266,6 +287,7 @@ final class JsonRecord {
 
   private void clearRecord() {
     members.clear();
+    exportedTexts.clear();
     memberFields.clear();
     apiFields.clear();
     error = null;

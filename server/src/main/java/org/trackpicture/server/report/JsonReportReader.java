@@ -90,6 +90,11 @@ public final class JsonReportReader implements ReportReader {
     return record.getPositionAgeMillis();
   }
 
+  @Override
+  public ExportedValues getExportedValues() {
+    return record.getExportedValues();
+  }
+
   /** Returns false if the token only opens or closes the array of reports, or opens an envelope. */
   private boolean readOuterValue(JsonParser tokens) throws IOException {
     if (tokens.hasToken(JsonToken.END_ARRAY)

@@ -57,6 +57,11 @@ public final class NdjsonReportReader implements ReportReader {
     return record.getPositionAgeMillis();
   }
 
+  @Override
+  public ExportedValues getExportedValues() {
+    return record.getExportedValues();
+  }
+
   private @Nullable ParsedReport parseLine(ByteBuffer line) throws IOException {
     try (JsonParser parser =
         JsonReports.FACTORY.createParser(

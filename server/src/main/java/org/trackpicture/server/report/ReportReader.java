@@ -24,4 +24,7 @@ public interface ReportReader {
    * record states both times, as the periodic snapshots of ADS-B receivers do.
    */
   long getPositionAgeMillis();
+
+  /** Returns what the last record has of an export's values. */
+  ExportedValues getExportedValues();
 }

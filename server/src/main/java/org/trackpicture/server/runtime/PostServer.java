@@ -177,6 +177,7 @@ public final class PostServer implements AutoCloseable {
                   outbox,
                   archive,
                   duplicates,
+                  spareHeap,
                   accessControl));
       registerComponent(
           FeedServer.startServer(

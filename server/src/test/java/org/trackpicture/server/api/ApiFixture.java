@@ -56,6 +56,7 @@ abstract class ApiFixture {
   final FakePost post = new FakePost();
   AccessControl accessControl;
   ApiServer server;
+  final SpareHeap spareHeap = new SpareHeap(1L << 30, () -> Integer.MAX_VALUE);
   DuplicateMonitor duplicates;
   Outbox outbox;
   RetryQueue retries;
@@ -155,7 +156,7 @@ abstract class ApiFixture {
             false,
             post,
             post.fanOut,
-            new SpareHeap(1L << 30, () -> Integer.MAX_VALUE));
+            spareHeap);
     server =
         ApiServer.startServer(
             new ApiSettings(
@@ -184,6 +185,7 @@ abstract class ApiFixture {
             outbox,
             archive,
             duplicates,
+            spareHeap,
             accessControl);
   }
 

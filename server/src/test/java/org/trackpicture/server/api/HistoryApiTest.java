@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.server.post.SpareHeap;
 
 class HistoryApiTest extends ApiFixture {
   private static final long START_MILLIS = FakePost.NOW_MILLIS;
@@ -140,6 +142,83 @@ class HistoryApiTest extends ApiFixture {
     token = "secret-sensor";
     assertThat(sendGet("/v1/history/a").status()).isEqualTo(403);
     assertThat(sendGet("/v1/history").status()).isEqualTo(403);
+  }
+
+  @Test
+  void stalledReadsOfPicturesAndExportsDelayNoFurtherOne() throws Exception {
+    advanceTime(1_000);
+    for (int index = 0; index < 60_000; index++) {
+      post.fanOut.onTrack(FakePost.createTrack("t" + index, 1, index, false));
+    }
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (String target : List.of("/v1/tracks?at=" + post.nowMillis + "&", "/v1/history?")) {
+        for (int count = 0; count < 2; count++) {
+          Socket socket = openSocket();
+          sockets.add(socket);
+          String request = "GET " + target + " HTTP/1.1\r\nAuthorization: Bearer " + token;
+          socket.getOutputStream().write((request + "\r\n\r\n").getBytes(StandardCharsets.UTF_8));
+          assertThat(socket.getInputStream().read()).isEqualTo('H');
+        }
+
+        assertThat(sendGet(target + "id_prefix=t49999").lines()).hasSize(1);
+      }
+      assertThat(sockets.get(0).getInputStream().readNBytes(8_000_000)).hasSize(8_000_000);
+    } finally {
+      for (Socket socket : sockets) socket.close();
+    }
+  }
+
+  @Test
+  void readThatExceedsTheSpareMemoryIsRefused() throws Exception {
+    advanceTime(1_000);
+    submitReport("a", "\"label\":\"A\"");
+    try (SpareHeap.Reservation other = spareHeap.createReservation()) {
+      assertThat(other.tryResize(576L << 20)).isTrue();
+
+      assertThat(sendGet("/v1/history").status()).isEqualTo(503);
+      assertThat(sendGet("/v1/tracks?at=" + post.nowMillis).text()).contains("bytes of memory");
+    }
+    assertThat(sendGet("/v1/history").lines()).hasSize(1);
+  }
+
+  @Test
+  void filteredHistoryHasTheVersionThatEndsAnAlertOutsideTheFilter() throws Exception {
+    advanceTime(1_000);
+    for (String id : List.of("cancelled", "dropped")) {
+      submitReport(id, "\"label\":\"A\"");
+      advanceTime(1_000);
+      submitReport(id, "\"cot_type\":\"b-a-o-tbl\"");
+    }
+    advanceTime(1_000);
+    String cancellation = "{\"cancel\":\"emergency\",\"withdrawn_at\":" + post.nowMillis + "}";
+    sendRequest("PUT", "/v1/withdrawals/cancelled", cancellation);
+    advanceTime(1_000);
+    sendRequest("DELETE", "/v1/tracks/dropped", "");
+    submitReport("cancelled", "\"label\":\"B\"");
+
+    assertThat(sendGet("/v1/history?bbox=0,0,1,1").lines())
+        .map(
+            line ->
+                line.get("track_id").asText()
+                    + (line.has("alert") && !line.has("dropped") ? " alert" : "")
+                    + (line.has("leave") ? " leave" : "")
+                    + (line.has("dropped") ? " drop" : ""))
+        .containsExactly("cancelled alert", "dropped alert", "cancelled leave", "dropped drop");
+  }
+
+  @Test
+  void pastPictureTakesATimeWithAnOffsetAndHasNoHeaderOfThePresentState() throws Exception {
+    advanceTime(1_000);
+    submitReport("a", "\"label\":\"A\"");
+    String time = Instant.ofEpochMilli(post.nowMillis).atOffset(ZoneOffset.ofHours(1)).toString();
+
+    for (String text : List.of(time, time.replace("+", "%2B"))) {
+      Response response = sendGet("/v1/tracks?at=" + text);
+      assertThat(response.lines()).hasSize(1);
+      assertThat(response.headers().firstValue("Trackpicture-State")).isEmpty();
+      assertThat(response.headers().firstValue("Trackpicture-Lag-Ms")).isEmpty();
+    }
   }
 
   private void submitReport(String trackId, String members) throws Exception {

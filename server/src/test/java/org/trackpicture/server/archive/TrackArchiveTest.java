@@ -1,6 +1,7 @@
 package org.trackpicture.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,10 +12,13 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,7 +73,7 @@ class TrackArchiveTest {
     assertThat(reader.findGaps(new Period(START_MILLIS, nowMillis))).isEmpty();
     picturesByTime.forEach(
         (time, tracks) ->
-            assertThat(reader.readPicture(time).orElseThrow())
+            assertThat(readPicture(time).orElseThrow())
                 .containsExactlyInAnyOrderElementsOf(tracks));
     Period period = new Period(START_MILLIS + 300_000, START_MILLIS + 1_300_000);
     List<ShownState> allStates = readStates(null, period);
@@ -141,7 +145,7 @@ class TrackArchiveTest {
 
     assertThat(describeVersions("a")).containsExactly("1", "4 compacted gap", "6 compacted", "7");
     assertThat(findGaps()).containsExactly(new Period(START_MILLIS + 1_001, START_MILLIS + 5_999));
-    assertThat(archive.createReader(nowMillis).readPicture(START_MILLIS + 3_000)).isEmpty();
+    assertThat(readPicture(START_MILLIS + 3_000)).isEmpty();
   }
 
   @Test
@@ -198,7 +202,7 @@ class TrackArchiveTest {
     assertThat(describeVersions("a")).containsExactly("1", "600 compacted gap", "601");
     assertThat(findGaps())
         .containsExactly(new Period(START_MILLIS + 1_001, START_MILLIS + 599_999));
-    assertThat(archive.createReader(nowMillis).readPicture(START_MILLIS + 5_000)).isEmpty();
+    assertThat(readPicture(START_MILLIS + 5_000)).isEmpty();
   }
 
   @Test
@@ -215,7 +219,7 @@ class TrackArchiveTest {
     }
     assertThat(listFiles().stream().mapToLong(file -> file.toFile().length()).sum())
         .isEqualTo(archive.getByteCount());
-    assertThat(archive.createReader(nowMillis).readPicture(nowMillis)).contains(getLiveTracks());
+    assertThat(readPicture(nowMillis)).contains(getLiveTracks());
   }
 
   @Test
@@ -243,6 +247,84 @@ class TrackArchiveTest {
 
     assertThat(describeVersions("a"))
         .containsExactly("2 compacted gap", "3", "8 compacted gap", "9");
+  }
+
+  @Test
+  void readFailsIfAFileIsDeletedAfterItsGapsWereListed() throws IOException {
+    startArchive(LARGE_LIMITS);
+    IntStream.range(0, 700).forEach(second -> recordSecond("a"));
+    Period period = new Period(START_MILLIS, nowMillis);
+    ArchiveReader reader = archive.createReader(nowMillis).excludeDamage(null, period);
+    assertThat(reader.findGaps(period)).isEmpty();
+
+    Files.delete(listFiles().get(1));
+
+    assertThatThrownBy(() -> reader.readVersions(null, period, (step, time, isAfterGap) -> {}))
+        .isInstanceOf(ArchiveReader.IncompleteReadException.class);
+  }
+
+  @Test
+  void trackThatEndsInAGapEndsAfterIt() {
+    startArchive(LARGE_LIMITS);
+    recordSecond("a");
+    recordSecond("unchanged");
+    nowMillis += 5_000;
+    showVersion("a", 1, true);
+    startArchive(LARGE_LIMITS);
+    recordSecond("b");
+
+    assertThat(describeVersions("a")).containsExactly("1", "1 dropped gap");
+    assertThat(describeVersions("unchanged")).containsExactly("1");
+  }
+
+  @Test
+  void revivalFollowsItsDropAlsoInALaterSegment() {
+    startArchive(LARGE_LIMITS);
+    recordSecond("a");
+    showVersion("a", 1, true);
+    recordSecond("a");
+    showVersion("a", 1, true);
+    IntStream.range(0, 700).forEach(second -> recordSecond("b"));
+    recordSecond("a");
+
+    assertThat(describeVersions("a")).containsExactly("1", "2 dropped", "3", "4 dropped", "5");
+  }
+
+  @Test
+  void pictureNeedsAFractionOfTheMemoryOfAnExport() {
+    startArchive(LARGE_LIMITS);
+    IntStream.range(0, 40_000).forEach(index -> showVersion("t" + index, 1, false));
+    recordSecond("a");
+    List<Long> byteCounts = new ArrayList<>();
+    ArchiveReader reader = archive.createReader(nowMillis).withMemoryCheck(byteCounts::add);
+
+    assertThat(reader.readPicture(nowMillis, track -> {})).isTrue();
+    assertThat(Collections.max(byteCounts)).isLessThan(5_000_000);
+    reader.readVersions(null, new Period(0, nowMillis), (step, time, isAfterGap) -> {});
+    assertThat(Collections.max(byteCounts)).isGreaterThan(40_000_000);
+  }
+
+  @Test
+  void fileIsSyncedEveryFiveSeconds() throws IOException {
+    Path recordingFile = directory.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      startArchive(LARGE_LIMITS);
+      IntStream.range(0, 20).forEach(second -> recordSecond("a"));
+      recording.dump(recordingFile);
+    }
+
+    assertThat(RecordingFile.readAllEvents(recordingFile))
+        .filteredOn(event -> String.valueOf(event.getString("path")).startsWith(directory.toString()))
+        .hasSizeBetween(4, 6);
+  }
+
+  private Optional<List<TrackState>> readPicture(long atMillis) {
+    List<TrackState> tracks = new ArrayList<>();
+    return archive.createReader(nowMillis).readPicture(atMillis, tracks::add)
+        ? Optional.of(tracks)
+        : Optional.empty();
   }
 
   private void startArchive(ArchiveSettings settings) {
@@ -302,12 +384,14 @@ class TrackArchiveTest {
     List<String> descriptions = new ArrayList<>();
     archive
         .createReader(nowMillis)
+        .excludeDamage(trackId, new Period(0, nowMillis))
         .readVersions(
             trackId,
             new Period(0, nowMillis),
             (step, time, isAfterGap) ->
                 descriptions.add(
                     step.track().version()
+                        + (step.track().dropped() ? " dropped" : "")
                         + (step.isCompacted() ? " compacted" : "")
                         + (isAfterGap ? " gap" : "")));
     return descriptions;
