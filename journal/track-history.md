@@ -11,8 +11,7 @@ The codec is stateful, so a reader decodes from the start of a stream. One strea
 - **Segments** bound the picture's read. Each file starts with the whole picture, and ends after 40 updates per track or 10 minutes.
   The picture is a copy of the fan-out's, so the same step ends every gap, whatever caused it.
 - **Buckets** bound a track's read. A hash of the id selects one of the segment's codec streams.
-- **Chunks** bound the loss at a kill. Each second appends one frame per bucket, with an index and checksums. Nothing is synced, because
-  the log's syncs must not wait for this data. A power loss therefore costs what the kernel had not written.
+- **Chunks** bound the loss at a kill. Each second appends one frame per bucket, with an index and checksums. The file is synced every 5 s.
 - A version's time is when this post showed it. It is exact up to 4,000 updates a second, and takes 4 bits above that.
 
 Rejected by reasoning: writing one stream, and sorting it by track when its segment ends. It needs one encoder, but codes each update three times.
@@ -26,8 +25,7 @@ wrong step of cluster time cannot delete a day.
 Gaps are in a header and in `after_gap`, and not lines of their own, so that every line of a response is a track. A read therefore checks the
 checksums of its chunks before it sends the header, without decoding them, so that damage in the middle of a file is listed too.
 
-A read holds a thread until its client has taken the response. Four slow exports first blocked every other read, so trails, pictures and
-exports now have their own threads. Two slow exports still delay a third.
+A read holds a thread until its client has taken the response, but [no permit to decode](bug-history-reads-exhaust-heap.md).
 
 ## Measurements
 

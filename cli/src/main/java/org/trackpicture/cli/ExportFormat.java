@@ -70,10 +70,10 @@ enum ExportFormat {
     Track track = version.track();
     ObjectNode members = Json.convertToTree(track).setAll((ObjectNode) version.members());
     members
-            .put("dropped", version.dropped())
-            .put("expired", version.expired())
-            .put("compacted", version.compacted())
-            .put("after_gap", version.afterGap());
+        .put("dropped", version.dropped())
+        .put("expired", version.expired())
+        .put("compacted", version.compacted())
+        .put("after_gap", version.afterGap());
     return switch (this) {
       case CSV -> CsvEncoder.formatRow(CSV_COLUMNS, members) + "\r\n";
       case GEOJSON -> (isFirst ? "" : ",\n") + createFeature(track, members);

@@ -10,7 +10,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
-    description = "Show posts, ownership, feeds and alarms as one post sees them. A post's LAG_MS is what it last announced: 0 below 4096, and otherwise rounded down to a power of two.")
+    description =
+        "Show posts, ownership, feeds and alarms as one post sees them. A post's LAG_MS is what it last announced: 0 below 4096, and otherwise rounded down to a power of two.")
 final class StatusCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
 

@@ -95,7 +95,8 @@ class TrackHistoryIT {
       throws Exception {
     long startMillis = getTimeMillis(client) - 30_000;
     StringBuilder rows = new StringBuilder("track_id,observed_at,lat,lon,cot_type,new_track\n");
-    for (String id : List.of("amended", "cancelled", "both", "merged1", "merged2", "dropped", "reused")) {
+    for (String id :
+        List.of("amended", "cancelled", "both", "merged1", "merged2", "dropped", "reused")) {
       rows.append("x:%s,%d,54,18,a-f-G,\n".formatted(id, startMillis));
     }
     for (String id : List.of("cancelled", "both", "dropped", "reused")) {

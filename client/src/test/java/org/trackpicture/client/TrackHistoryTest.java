@@ -34,8 +34,16 @@ class TrackHistoryTest {
       assertThat(versions).map(version -> version.track().version()).containsExactly(3L, 4L);
       assertThat(versions)
           .containsExactly(
-              new TrackVersion(versions.get(0).track(), 5, false, false, true, true, versions.get(0).members()),
-              new TrackVersion(versions.get(1).track(), 9, true, false, false, false, versions.get(1).members()));
+              new TrackVersion(
+                  versions.get(0).track(), 5, false, false, true, true, versions.get(0).members()),
+              new TrackVersion(
+                  versions.get(1).track(),
+                  9,
+                  true,
+                  false,
+                  false,
+                  false,
+                  versions.get(1).members()));
       assertThat(versions.get(1).members().path("merged_into").asText()).isEqualTo("k/0");
     }
   }

@@ -50,7 +50,8 @@ final class ExportedVersions {
       return;
     }
     // Only the reuse of an id gives a live track another time of its last drop.
-    boolean startsTrack = copy.droppedAt != null && !copy.droppedAt.equals(values.getText("dropped_at"));
+    boolean startsTrack =
+        copy.droppedAt != null && !copy.droppedAt.equals(values.getText("dropped_at"));
     copy.droppedAt = values.getText("dropped_at");
     Map<AlertKind, String> alertTypes = findAlertTypes(report, values);
     cancelAlerts(report.trackId(), copy, startsTrack ? Map.of() : alertTypes);
@@ -123,7 +124,16 @@ final class ExportedVersions {
     Description description = report.description().withValue(Field.COT_TYPE, cotType);
     SensorReport alert =
         new SensorReport(
-            report.trackId(), timeMillis, 0, 0, Double.NaN, Double.NaN, Double.NaN, null, null, null);
+            report.trackId(),
+            timeMillis,
+            0,
+            0,
+            Double.NaN,
+            Double.NaN,
+            Double.NaN,
+            null,
+            null,
+            null);
     sink.onReport(
         alert
             .withDescription(description)

@@ -40,8 +40,11 @@ public final class ShardRecords {
             record instanceof StoredKey
                 || record instanceof CollectedId
                 || record instanceof Floors);
-    long keyMillis = addNewest(snapshot, StoredKey.class, StoredKey::decidedAtMillis, maxKeyCount, records);
-    long collectedMillis = addNewest(snapshot, CollectedId.class, CollectedId::timeMillis, MAX_URGENT_ENTRY_COUNT, records);
+    long keyMillis =
+        addNewest(snapshot, StoredKey.class, StoredKey::decidedAtMillis, maxKeyCount, records);
+    long collectedMillis =
+        addNewest(
+            snapshot, CollectedId.class, CollectedId::timeMillis, MAX_URGENT_ENTRY_COUNT, records);
     Floors floors = findFloors(snapshot).raiseTo(keyMillis, collectedMillis);
     if (!floors.equals(MemberState.NO_FLOORS)) {
       records.add(floors);
@@ -59,9 +62,7 @@ public final class ShardRecords {
     PriorityQueue<T> newest = new PriorityQueue<>(Comparator.comparingLong(getTimeMillis));
     long floorMillis = 0;
     for (ShardRecord record : records) {
-      if (type.isInstance(record)
-          && newest.add(type.cast(record))
-          && newest.size() > maxCount) {
+      if (type.isInstance(record) && newest.add(type.cast(record)) && newest.size() > maxCount) {
         floorMillis = Math.max(floorMillis, getTimeMillis.applyAsLong(newest.remove()));
       }
     }

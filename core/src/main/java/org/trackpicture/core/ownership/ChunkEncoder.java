@@ -64,7 +64,9 @@ final class ChunkEncoder {
             : new HiddenFactsCoder(settings.precision(), snapshot.states());
   }
 
-  /** {@code omitsTables} suits a copy for which saving waits, and keeps {@code maxKeyCount} keys. */
+  /**
+   * {@code omitsTables} suits a copy for which saving waits, and keeps {@code maxKeyCount} keys.
+   */
   TransferChunk encodeChunk(boolean omitsTables, int maxKeyCount) {
     List<TrackState> states = parts.getRemainingCount() > 0 ? parts.takePart() : List.of();
     boolean hasAllStates = parts.getRemainingCount() == 0;
@@ -74,7 +76,9 @@ final class ChunkEncoder {
             : new byte[0];
     boolean isLast = hasAllStates && (factsCoder == null || factsCoder.isComplete());
     List<ShardRecord> records =
-        !isLast ? List.of() : omitsTables ? ShardRecords.removeTables(lastRecords, maxKeyCount) : lastRecords;
+        !isLast
+            ? List.of()
+            : omitsTables ? ShardRecords.removeTables(lastRecords, maxKeyCount) : lastRecords;
     LogBatch batch =
         new LogBatch(snapshot.index(), snapshot.versionFloor(), states, records, List.of());
     return new TransferChunk(

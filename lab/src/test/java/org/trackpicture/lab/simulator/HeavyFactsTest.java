@@ -14,6 +14,7 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Loads whose facts take many more bytes than their positions. */
 class HeavyFactsTest {
@@ -42,15 +43,21 @@ class HeavyFactsTest {
     assertThat(measureStallWithRadio(5_000)).isLessThan(5_000);
   }
 
+  @Test
+  @ExpectedFailure(bug = "several-sources-delay-takeover", message = "stall with a radio")
+  void radioBecomesTheStandbyOfAWholePictureWithThreeSensors() {
+    assertThat(measureStallWithRadio(60_000)).as("stall with a radio").isLessThan(5_000);
+  }
+
   private long measureStallWithRadio(int trackCount) {
     List<LinkClass> links = List.of(LinkClass.SATELLITE, LinkClass.SATELLITE, LinkClass.RADIO);
     startCluster(new ScriptedCluster(links, ClusterLayout.DEFAULT_EXPIRY_MILLIS, 1));
     reportFromSensors(script.owner, trackCount, 3);
-    script.runForMillis(40_000);
+    script.runForMillis(60_000);
 
     script.owner.crashProcess();
 
-    return StallMeter.measureMaxStallMillis(script.cluster, script.standby, 12_000);
+    return StallMeter.measureMaxStallMillis(script.cluster, script.standby, 30_000);
   }
 
   @Test

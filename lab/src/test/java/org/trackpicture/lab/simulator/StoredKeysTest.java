@@ -61,7 +61,8 @@ class StoredKeysTest {
     ScriptedCluster satellites = ScriptedCluster.createSatellites(3, 1);
     satellites.cluster.invariants.removeIf(OverloadTest::needsHistory);
     int shard = satellites.cluster.getShardCount() - 1;
-    Machine home = satellites.cluster.getMachine(satellites.cluster.getGrant(shard).owner().postId());
+    Machine home =
+        satellites.cluster.getMachine(satellites.cluster.getGrant(shard).owner().postId());
     String trackId = satellites.workload.getTrackId(shard, 100);
     satellites.awaitResult(satellites.workload.submitReport(home, trackId));
     IntFunction<Request> createAmendment =
@@ -83,7 +84,10 @@ class StoredKeysTest {
     assertThat(satellites.cluster.getGrant(shard).owner().postId()).isEqualTo(home.postId);
     assertThat(
             satellites.awaitResult(
-                satellites.cluster.submitRequests(home, List.of(createAmendment.apply(keyCount + 1))).get(0)))
+                satellites
+                    .cluster
+                    .submitRequests(home, List.of(createAmendment.apply(keyCount + 1)))
+                    .get(0)))
         .isInstanceOf(Result.Saved.class);
   }
 

@@ -132,7 +132,8 @@ public final class ApiServer implements AutoCloseable {
                 workers)
             .getRoutes());
     HistoryEndpoints history =
-        new HistoryEndpoints(clusterSettings, post, fanOut, archive, spareHeap, historyReaders::get);
+        new HistoryEndpoints(
+            clusterSettings, post, fanOut, archive, spareHeap, historyReaders::get);
     routes.addAll(history.getRoutes());
     routes.addAll(
         new PictureEndpoints(clusterSettings, post, fanOut, statusDocument, limits, history)
@@ -196,7 +197,15 @@ public final class ApiServer implements AutoCloseable {
                 tls.certificateFile(), tls.privateKeyFile(), null, post::getClusterTimeMillis);
     ApiServer server =
         new ApiServer(
-            settings, clusterSettings, post, fanOut, outbox, archive, duplicates, spareHeap, accessControl);
+            settings,
+            clusterSettings,
+            post,
+            fanOut,
+            outbox,
+            archive,
+            duplicates,
+            spareHeap,
+            accessControl);
     server.bindSocket(settings, serverTls, accessControl);
     return server;
   }

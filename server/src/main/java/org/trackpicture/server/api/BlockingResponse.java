@@ -12,8 +12,8 @@ import org.trackpicture.server.fanout.StreamSink;
 import org.trackpicture.server.task.TaskErrors;
 
 /**
- * A body that a worker produces only as fast as the client reads it. The worker holds a permit while
- * it computes, but not while it waits for the client, so slow clients delay nobody else.
+ * A body that a worker produces only as fast as the client reads it. The worker holds a permit
+ * while it computes, but not while it waits for the client, so slow clients delay nobody else.
  */
 final class BlockingResponse {
   private static final int PART_BYTES = 64 * 1024;

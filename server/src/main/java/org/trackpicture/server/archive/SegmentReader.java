@@ -49,7 +49,9 @@ final class SegmentReader implements Closeable {
   private long offset;
 
   /** Reads only {@code trackId}, or every track if that is null. */
-  SegmentReader(Segment segment, Precision precision, @Nullable String trackId, LongConsumer memoryCheck) throws IOException {
+  SegmentReader(
+      Segment segment, Precision precision, @Nullable String trackId, LongConsumer memoryCheck)
+      throws IOException {
     this.memoryCheck = memoryCheck;
     this.segment = segment;
     this.precision = precision;
@@ -96,10 +98,11 @@ final class SegmentReader implements Closeable {
   }
 
   /**
-   * Applies the chunks that end before {@code timeMillis} to {@link #getLiveTracks}, and returns the
-   * next one's header, or null. {@code onTrack} gets their states, in order within each track.
+   * Applies the chunks that end before {@code timeMillis} to {@link #getLiveTracks}, and returns
+   * the next one's header, or null. {@code onTrack} gets their states, in order within each track.
    */
-  @Nullable ChunkHeader skipChunks(long timeMillis, Consumer<TrackState> onTrack) throws IOException {
+  @Nullable ChunkHeader skipChunks(long timeMillis, Consumer<TrackState> onTrack)
+      throws IOException {
     ChunkHeader header = peekHeader();
     while (header != null && header.period().untilMillis() < timeMillis) {
       readFrames(header, (bucket, timeBytes, frame) -> decodeFrame(bucket, frame, onTrack));

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.config.SecretFiles;
 
 /**
- * The segment files, numbered in the order of writing, and their limits. Only the archive's thread changes files.
+ * The segment files, numbered in the order of writing, and their limits. Only the archive's thread
+ * changes files.
  */
 final class SegmentStore {
   /** The number in the suffix is the format's. */

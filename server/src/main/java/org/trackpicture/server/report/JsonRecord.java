@@ -194,7 +194,8 @@ final class JsonRecord {
         generator.copyCurrentStructure(parser);
       }
     }
-    exportedTexts.put(key, parser.currentToken().isStructEnd() ? json.toString() : parser.getText());
+    exportedTexts.put(
+        key, parser.currentToken().isStructEnd() ? json.toString() : parser.getText());
   }
 
   /** Returns those of the last record that was built. */
@@ -270,7 +271,9 @@ final class JsonRecord {
     }
     builder.addError(error);
     exportedValues =
-        exportedTexts.isEmpty() ? ExportedValues.NONE : new ExportedValues(Map.copyOf(exportedTexts));
+        exportedTexts.isEmpty()
+            ? ExportedValues.NONE
+            : new ExportedValues(Map.copyOf(exportedTexts));
     clearRecord();
     ParsedReport report = builder.buildReport(positionName, position);
     positionAgeMillis = builder.getPositionAgeMillis();

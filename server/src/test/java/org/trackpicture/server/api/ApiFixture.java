@@ -151,12 +151,7 @@ abstract class ApiFixture {
     archive.startThread();
     post.fanOut.setRecorder(archive.getRecorder());
     duplicates =
-        new DuplicateMonitor(
-            FakePost.SETTINGS.precision(),
-            false,
-            post,
-            post.fanOut,
-            spareHeap);
+        new DuplicateMonitor(FakePost.SETTINGS.precision(), false, post, post.fanOut, spareHeap);
     server =
         ApiServer.startServer(
             new ApiSettings(

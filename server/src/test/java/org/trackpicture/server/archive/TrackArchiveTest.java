@@ -316,7 +316,8 @@ class TrackArchiveTest {
     }
 
     assertThat(RecordingFile.readAllEvents(recordingFile))
-        .filteredOn(event -> String.valueOf(event.getString("path")).startsWith(directory.toString()))
+        .filteredOn(
+            event -> String.valueOf(event.getString("path")).startsWith(directory.toString()))
         .hasSizeBetween(4, 6);
   }
 
