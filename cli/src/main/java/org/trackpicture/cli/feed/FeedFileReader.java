@@ -89,6 +89,9 @@ public record FeedFileReader(
       if (parsed instanceof SensorReport report && versions != null) {
         versions.addVersion(report, reader.getExportedValues());
       } else if (parsed instanceof SensorReport report) {
+        if (!reader.hasSignalState()) {
+          sink.onSignalStateOmitted(report);
+        }
         sink.onRecord(report, report.observedAtMillis() + reader.getPositionAgeMillis());
       } else if (parsed instanceof ParsedReport.Invalid invalid) {
         if (invalid.feedEvent() != null) {

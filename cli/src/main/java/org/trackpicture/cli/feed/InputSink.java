@@ -46,7 +46,7 @@ final class InputSink implements FileSink {
   private final Map<String, FirstUse> firstUsesByTrack;
 
   private final Map<String, Long> recordedMillisByTrack = new ConcurrentHashMap<>();
-  private final DistressSignals tableSignals = new DistressSignals();
+  private final TableSignals tableSignals = new TableSignals();
   private volatile boolean hasRecord;
   private final UndatedReports undatedReports = new UndatedReports();
 
@@ -125,6 +125,7 @@ final class InputSink implements FileSink {
   @Override
   public void onRecord(SensorReport report, long recordedAtMillis) {
     checkCollision(idPrefix + report.trackId(), report.domain());
+    tableSignals.onRecordRead(report);
     boolean isFirst = !hasRecord;
     hasRecord = true;
     if (sorter == null || clock == null) {
@@ -135,6 +136,11 @@ final class InputSink implements FileSink {
       }
       sorter.addRecord(report, recordedAtMillis);
     }
+  }
+
+  @Override
+  public void onSignalStateOmitted(SensorReport report) {
+    tableSignals.onStateOmitted(report);
   }
 
   /** Prints at once, since a replay can run for hours. */
@@ -292,23 +298,9 @@ final class InputSink implements FileSink {
     if (position != null) {
       enqueueReport(position, observedAtMillis, replaySpeed);
     }
-    if (hasRecord && (distress != null || !omitsSquawk(report))) {
-      tableSignals.reportSignal(
-          report.trackId(),
-          distress,
-          report.description(),
-          observedAtMillis,
-          true,
-          new SignalOutput());
+    if (hasRecord) {
+      tableSignals.reportSignal(report, observedAtMillis, new SignalOutput());
     }
-  }
-
-  /** A record without a squawk does not end an emergency squawk. */
-  private boolean omitsSquawk(SensorReport report) {
-    Distress active = tableSignals.getSignal(report.trackId(), new SignalOutput());
-    return active != null
-        && active.isSquawk()
-        && !Distress.isStatedBySquawk(report.description().squawk());
   }
 
   private final class SignalOutput implements DistressSignals.Output {

@@ -389,22 +389,38 @@ class FeedRunTest {
     assertThat(getLatitudesByTime()).containsExactly(1, 2, 3);
   }
 
-  @Test
-  void recordWithoutASquawkDoesNotEndAnEmergencySquawk() throws Exception {
+  @ParameterizedTest
+  @CsvSource({
+    "'1,7700, 2,,', 1, 0",
+    "'1,7700, 2,1000,', 1, 1",
+    "'1,1000,minfuel 2,1000,', 1, 0",
+    "'1,1000,minfuel 2,,none', 1, 1",
+    "'3,1000, 2,7700, 1,1000,', 0, 0"
+  })
+  void signalOfATableEndsWithALaterRecordThatDeniesIt(
+      String rows, int expectedAlertCount, int expectedCancellationCount) throws Exception {
+    AtomicInteger cancellationCount = new AtomicInteger();
+    server.createContext(
+        "/v1/withdrawals",
+        exchange -> {
+          cancellationCount.incrementAndGet();
+          answerSaved(exchange);
+        });
     String table =
-        """
-        time,icao24,lat,lon,velocity,baroaltitude,squawk
-        1800000000,4b1908,54,18,100,900,7700
-        1800000001,4b1908,54,18.001,100,900,
-        """;
+        "time,squawk,emergency_state,icao24,lat,lon,velocity,baroaltitude\n"
+            + rows.replaceAll("(\\S+) ?", "180000000$1,4b1908,54,18,100,900\n");
 
-    // The server would answer a cancellation with 404.
     assertThat(submitFiles(0, writeFile("states.csv", table))).isTrue();
-    assertThat(savedReports).anyMatch(report -> report.has("cot_detail"));
+    assertThat(savedReports).filteredOn(report -> report.has("cot_detail")).hasSize(expectedAlertCount);
+    assertThat(cancellationCount).hasValue(expectedCancellationCount);
   }
 
   private void answerName(HttpExchange exchange) throws IOException {
     nameTimes.add(Long.valueOf(exchange.getRequestHeaders().getFirst("Trackpicture-Decided-At")));
+    answerSaved(exchange);
+  }
+
+  private static void answerSaved(HttpExchange exchange) throws IOException {
     exchange.sendResponseHeaders(200, 0);
     exchange.getResponseBody().write("{\"status\":\"saved\"}".getBytes(StandardCharsets.UTF_8));
     exchange.close();

@@ -1,5 +1,7 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.core.host.Clock;
+
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
@@ -67,7 +69,7 @@ final class AisDecoder extends FeedDecoder {
     for (NmeaSentence sentence : sentences) {
       NmeaSentence message = reassembler.addSentence(sentence, source, receivedAtMillis, sink);
       if (message != null) {
-        decodeWholeMessage(message, clocks.takeClock(source), receivedAtMillis, sink);
+        decodeWholeMessage(message, clocks.takeClock(source, receivedAtMillis), receivedAtMillis, sink);
       }
     }
   }

@@ -1,5 +1,7 @@
 package org.trackpicture.server.feed;
 
+import java.util.Objects;
+
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -232,9 +234,10 @@ final class CotDecoder extends FeedDecoder {
     String uid = event.getAttribute(CotEvent.EVENT, "uid");
     long timeMillis = event.parseTime("time");
     // A device can also have such a uid itself, so the cancellation still applies to the whole uid.
-    if (!raisedKinds.containsKey(new SenderTrack(source, uid))
-        && cancelFurtherAlert(uid, timeMillis, sink)
-        && uid.getBytes(StandardCharsets.UTF_8).length > ReportFields.MAX_TRACK_ID_BYTES) {
+    boolean isFurtherAlert =
+        !raisedKinds.containsKey(new SenderTrack(source, uid))
+            && cancelFurtherAlert(uid, timeMillis, sink);
+    if (isFurtherAlert && uid.getBytes(StandardCharsets.UTF_8).length > ReportFields.MAX_TRACK_ID_BYTES) {
       return;
     }
     String trackId = ReportFields.checkTrackId(uid);
@@ -247,8 +250,25 @@ final class CotDecoder extends FeedDecoder {
 
     } else if (namedKind != null) {
       sink.onCancellation(trackId, namedKind, timeMillis, true);
+    } else if (kinds.isEmpty() && !isFurtherAlert) {
+      cancelShownAlert(trackId, timeMillis, sink);
     } else {
       // This ends the alerts of its source, and marks a track without any stale.
+      sink.onDelete(trackId, timeMillis, false);
+    }
+  }
+
+  /**
+   * The sender ends what it shows under the uid, which another sender can have raised. A picture
+   * without an alert can be behind the sender's.
+   */
+  private static void cancelShownAlert(String trackId, long timeMillis, FeedSink sink) {
+    AlertKind shownKind = sink.findShownAlertKind(trackId);
+    if (shownKind != AlertKind.EVACUATION) {
+      sink.onCancellation(
+          trackId, Objects.requireNonNullElse(shownKind, AlertKind.EMERGENCY), timeMillis, true);
+    }
+    if (!CotTrackEvent.raisesWarning(shownKind)) {
       sink.onDelete(trackId, timeMillis, false);
     }
   }

@@ -178,6 +178,12 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   @Override
+  public @Nullable AlertKind findShownAlertKind(String trackId) {
+    TrackState track = findAlertedTrack(trackId);
+    return track == null ? null : track.attributes().alerts().get(0).kind();
+  }
+
+  @Override
   public boolean lacksEmergency(String trackId) {
     Alert alert = findEmergency(findAlertedTrack(trackId));
     return alert == null || alert.isOrderUncertain();

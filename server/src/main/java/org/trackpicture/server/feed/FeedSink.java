@@ -1,5 +1,7 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.core.track.AlertKind;
+
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.report.OptionalValues;
 
@@ -39,6 +41,11 @@ public interface FeedSink extends DistressSignals.Output {
 
   /** Returns the position of {@code trackId} if the picture shows it with an alert, or null. */
   default @Nullable LastPosition findAlertPosition(String trackId) {
+    return null;
+  }
+
+  /** Returns the kind of the most severe alert that the picture shows, or null. */
+  default @Nullable AlertKind findShownAlertKind(String trackId) {
     return null;
   }
 

@@ -104,13 +104,27 @@ final class NmeaClocks {
     }
   }
 
+  /**
+   * A source that states its time regularly is never silent. After a silence, its lines have waited
+   * in a stalled connection or during this post's pause, and its clock has not run meanwhile.
+   */
+  private static final class Pace {
+    boolean isRegular;
+    long lastLineMillis;
+    long stallMillis;
+    long stallEndMillis;
+  }
+
   private final Map<String, Clock> clocksBySource = new LruMap<>(MAX_SOURCE_COUNT);
 
   /** The number of sentences without a usable time since each source's clock was set. */
   private final Map<String, Integer> missedTimeCounts = new LruMap<>(MAX_SOURCE_COUNT);
 
+  private final Map<String, Pace> pacesBySource = new LruMap<>(MAX_SOURCE_COUNT);
+
   /** Reads a line that holds no AIS sentence. */
   void readLine(String line, String source, long receivedAtMillis) {
+    Pace pace = recordLine(source, receivedAtMillis);
     Clock clock = findClock(line.strip(), receivedAtMillis);
     if (RMC_WITHOUT_FIX.matcher(line.strip()).matches()
         && (clock == null || !clock.continuesClock(clocksBySource.get(source)))) {
@@ -123,14 +137,39 @@ final class NmeaClocks {
       if (clock.isRunning() && sentence.find()) {
         NmeaSentence.verifyChecksum(sentence.group(1), sentence.group(2));
       }
-      clocksBySource.put(source, clock.measureLag(clocksBySource.get(source)));
+      Clock previous = clocksBySource.put(source, clock.measureLag(clocksBySource.get(source)));
+      if (previous != null && clock.isRunning() && clock.getStepMillis(previous) > 0) {
+        pace.isRegular = clock.getStepMillis(previous) < BacklogDetector.MAX_WAIT_MILLIS;
+      }
+      pace.stallMillis = 0;
     }
   }
 
   /** Returns the clock that dates the next message of {@code source}. */
-  @Nullable Clock takeClock(String source) {
+  @Nullable Clock takeClock(String source, long receivedAtMillis) {
     Clock clock = clocksBySource.get(source);
-    return clock == null || clock.isRunning() ? clock : clocksBySource.remove(source);
+    if (clock == null || !clock.isRunning()) {
+      return clocksBySource.remove(source);
+    }
+    Pace pace = recordLine(source, receivedAtMillis);
+    // A backlog has its next clock sentence within this time.
+    return receivedAtMillis - pace.stallEndMillis > BacklogDetector.MAX_WAIT_MILLIS
+        ? clock
+        : new Clock(
+            clock.timeText(), clock.receivedAtMillis() + pace.stallMillis, true, clock.maxLagMillis());
+  }
+
+  private Pace recordLine(String source, long receivedAtMillis) {
+    Pace pace = pacesBySource.computeIfAbsent(source, unused -> new Pace());
+    long silenceMillis = receivedAtMillis - pace.lastLineMillis;
+    if (pace.isRegular && silenceMillis > BacklogDetector.MAX_WAIT_MILLIS) {
+      // The clock sentences can also have ceased.
+      pace.isRegular = false;
+      pace.stallMillis = silenceMillis;
+      pace.stallEndMillis = receivedAtMillis;
+    }
+    pace.lastLineMillis = receivedAtMillis;
+    return pace;
   }
 
   private static @Nullable Clock findClock(String line, long receivedAtMillis) {

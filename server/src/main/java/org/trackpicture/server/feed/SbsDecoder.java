@@ -1,5 +1,7 @@
 package org.trackpicture.server.feed;
 
+import java.util.regex.Pattern;
+
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -31,6 +33,8 @@ final class SbsDecoder extends FeedDecoder {
   private static final int CALLSIGN_FIELD = 10;
 
   private static final int MIN_FIELD_COUNT = 17;
+  private static final int FIELD_COUNT = 22;
+  private static final Pattern WHOLE_SIGNAL = Pattern.compile("\\d{4}|0|-1");
 
   private final SbsClock clock;
   private final SensedTracks tracks = new SensedTracks();
@@ -58,6 +62,13 @@ final class SbsDecoder extends FeedDecoder {
         || fields.length < MIN_FIELD_COUNT) {
       throw new InvalidReportException(
           "line", line, "is not an SBS MSG line of 22 comma-separated fields");
+    }
+    int lastIndex = fields.length - 1;
+    // Its last field can be the start of a squawk or of a flag, which would end an emergency.
+    if (fields.length > MIN_FIELD_COUNT
+        && fields.length < FIELD_COUNT
+        && !WHOLE_SIGNAL.matcher(fields[lastIndex]).matches()) {
+      fields[lastIndex] = "";
     }
     String trackId = TransponderIds.parseAircraftAddress(fields[ADDRESS_FIELD]);
     int dateField =

@@ -76,6 +76,11 @@ public final class CsvReportReader implements ReportReader {
   }
 
   @Override
+  public boolean hasSignalState() {
+    return table != null && table.builder().hasSignalState();
+  }
+
+  @Override
   public long getPositionAgeMillis() {
     return table == null ? 0 : table.builder().getPositionAgeMillis();
   }

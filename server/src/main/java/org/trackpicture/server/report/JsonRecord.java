@@ -58,6 +58,8 @@ final class JsonRecord {
   private final Map<String, String> exportedTexts = new HashMap<>();
   private ExportedValues exportedValues = ExportedValues.NONE;
 
+  private boolean hasSignalState;
+
   JsonRecord(InputContext context) {
     this.context = context;
     apiBuilder = new ReportBuilder(API_LAYOUT, context);
@@ -277,6 +279,7 @@ final class JsonRecord {
     clearRecord();
     ParsedReport report = builder.buildReport(positionName, position);
     positionAgeMillis = builder.getPositionAgeMillis();
+    hasSignalState = builder.hasSignalState();
     return report;
   }
 
@@ -286,6 +289,10 @@ final class JsonRecord {
 
   long getPositionAgeMillis() {
     return positionAgeMillis;
+  }
+
+  boolean hasSignalState() {
+    return hasSignalState;
   }
 
   private void clearRecord() {

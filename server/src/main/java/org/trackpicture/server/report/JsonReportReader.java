@@ -86,6 +86,11 @@ public final class JsonReportReader implements ReportReader {
   }
 
   @Override
+  public boolean hasSignalState() {
+    return record.hasSignalState();
+  }
+
+  @Override
   public long getPositionAgeMillis() {
     return record.getPositionAgeMillis();
   }

@@ -53,6 +53,11 @@ public final class NdjsonReportReader implements ReportReader {
   }
 
   @Override
+  public boolean hasSignalState() {
+    return record.hasSignalState();
+  }
+
+  @Override
   public long getPositionAgeMillis() {
     return record.getPositionAgeMillis();
   }

@@ -37,6 +37,7 @@ final class ReportBuilder {
   private final @Nullable String layoutError;
   private @Nullable String error;
   private long positionAgeMillis;
+  private boolean hasSignalState;
 
   ReportBuilder(RecordLayout layout, InputContext context) {
     this.layout = layout;
@@ -63,6 +64,10 @@ final class ReportBuilder {
     return positionAgeMillis;
   }
 
+  boolean hasSignalState() {
+    return hasSignalState;
+  }
+
   void addError(@Nullable String message) {
     if (error == null) {
       error = message;
@@ -85,6 +90,7 @@ final class ReportBuilder {
       double latitude = Hemispheres.readCoordinate(values, ReportField.LAT);
       double longitude = Hemispheres.readCoordinate(values, ReportField.LON);
       Distress distress = qualifiers.findDistress();
+      hasSignalState = values.hasAnyValue(ReportField.EMERGENCY_STATE, ReportField.NAV_STATUS);
       if (dialect.lacksPosition(latitude, longitude) || qualifiers.lacksFix()) {
         if (distress != null) {
           return distress.createAlert(trackId, readRecordTime(), readDescription(trackId));

@@ -27,4 +27,7 @@ public interface ReportReader {
 
   /** Returns what the last record has of an export's values. */
   ExportedValues getExportedValues();
+
+  /** Returns whether the last report's record had an emergency state or a navigational status. */
+  boolean hasSignalState();
 }

@@ -76,6 +76,7 @@ class CotDecoderTest {
             "ignored",
             "withdraw u1",
             "delete u1",
+            "cancel alert EMERGENCY",
             "withdraw alert",
             "cancel fence BREACH",
             "repeated",

@@ -53,6 +53,16 @@ class DistressSignalsTest {
         .containsOnly(tuple("7700", "0000a1"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"'7700,0,-1', 77", "'7700,0,-1', 0000", "',0,-1', ',0,-'"})
+  void cutOrUnknownValueDoesNotEndASignal(String flags, String lineEnd) {
+    sbs.decodeAt(0, createSquawkLine(flags));
+    sbs.decodeAt(1_000, "MSG,6,1,1,A1,1,,,,,,,,,,,," + lineEnd);
+
+    assertThat(getSignals(sbs)).hasSize(1);
+    assertThat(getCancellations(sbs)).isEmpty();
+  }
+
   @Test
   void errorOfAMultilateratedPositionIsNoEmergencyFlag() {
     sbs.decodeAt(0, "MSG,3,1,1,A1,1,,,,,,9000,,,54,18,,,4,1,,");

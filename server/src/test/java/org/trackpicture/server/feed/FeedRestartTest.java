@@ -1,5 +1,9 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.core.track.AlertKind;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -74,6 +78,20 @@ class FeedRestartTest {
     sendMessage("first", FeedProtocol.COT, event.replace("08:00:00", "08:00:02"));
 
     assertThat(getMarks("shared").isExercise()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b-a-o-tbl", "b-a-g"})
+  void cancellationEndsTheWarningOfAnotherSender(String type) {
+    sendMessage("first", FeedProtocol.COT, CotDecoderTest.createEvent("u", type, ""));
+    sendMessage(
+        "second",
+        FeedProtocol.COT,
+        CotDecoderTest.createEvent("u", "b-a-o-can", "").replace("08:00:00", "08:00:02"));
+
+    assertThat(((Request.Withdrawal) post.requests.get(1)).alertKind())
+        .isEqualTo(AlertKind.fromCotType(type));
+    assertThat(getMarks("u").alerts()).isEmpty();
   }
 
   @Test

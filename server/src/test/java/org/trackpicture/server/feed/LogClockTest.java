@@ -30,6 +30,18 @@ class LogClockTest {
         .containsExactly(RecordingSink.NOW_MILLIS);
   }
 
+  @Test
+  void messageThatHasWaitedKeepsTheTimeOfItsClock() {
+    RecordingSink sink = new RecordingSink(FeedProtocol.AIS);
+    sink.decodeAt(0, "$" + addChecksum("GPZDA,080000.00,15,01,2027,00,00"));
+    sink.decodeAt(10_000, "$" + addChecksum("GPZDA,080010.00,15,01,2027,00,00"));
+    sink.decodeAt(135_000, createSentences(encodePosition(1, 54, 18, 260, 0, 12)));
+
+    assertThat(sink.reports)
+        .extracting(SensorReport::observedAtMillis)
+        .containsExactly(RecordingSink.NOW_MILLIS + 12_000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {10, 30})
   void positionsBetweenClockSentencesKeepTheirMinute(int intervalSeconds) {
