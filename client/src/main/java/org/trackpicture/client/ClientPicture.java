@@ -181,8 +181,41 @@ final class ClientPicture {
 
   private void showTrack(Track track, long previousVersion, Versions versions) {
     versions.highest = track.version();
-    tracksById.put(track.trackId(), track);
+    Track previous = tracksById.put(track.trackId(), track);
+    track.mergedIds().forEach(aliasId -> hideAlias(aliasId, track));
     observer.onUpdate(track, previousVersion);
+    if (previous != null) {
+      previous.mergedIds().stream()
+          .filter(aliasId -> !track.mergedIds().contains(aliasId))
+          .forEach(this::releaseAlias);
+    }
+  }
+
+  /** A post that is behind can send an alias as a track, and one that is ahead never drops it. */
+  private void hideAlias(String aliasId, Track primary) {
+    Track alias = tracksById.get(aliasId);
+    if (alias != null && TrackOrder.followsMerge(alias, primary)) {
+      return;
+    }
+    Versions versions = versionsById.computeIfAbsent(aliasId, unused -> new Versions());
+    versions.changedAtMillis = clusterTimeMillis;
+    versions.omittedAtMillis =
+        Math.max(versions.omittedAtMillis, primary.observedAt() + primary.ageMs() + 1);
+    if (alias != null && versions.streamed != 0) {
+      deferredTracksById.put(aliasId, alias);
+    }
+    removeTrack(aliasId, versions, null);
+  }
+
+  private void releaseAlias(String aliasId) {
+    Versions versions = versionsById.get(aliasId);
+    Track deferred = deferredTracksById.get(aliasId);
+    if (versions != null) {
+      versions.omittedAtMillis = 0;
+      if (deferred != null) {
+        addTrack(deferred, versions);
+      }
+    }
   }
 
   private void applyRemoval(JsonNode message, boolean dropped, URI post) throws IOException {

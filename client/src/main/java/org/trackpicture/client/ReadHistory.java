@@ -1,5 +1,7 @@
 package org.trackpicture.client;
 
+import java.util.HashMap;
+
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -47,6 +49,9 @@ final class ReadHistory {
     /** Whether a stream sent {@link #track}, possibly after a concurrent read was answered. */
     boolean isStreamed;
 
+    /** The track whose newest known state lists this one as an alias, which {@link #absence} dates. */
+    @Nullable String primaryId;
+
     long timeMillis;
 
     void addDrop(Drop newDrop, @Nullable URI newDropPost) {
@@ -55,6 +60,11 @@ final class ReadHistory {
         drop = newDrop;
         dropPost = newDropPost;
       }
+    }
+
+    void clearAbsence() {
+      absence = null;
+      primaryId = null;
     }
 
     /**
@@ -122,10 +132,14 @@ final class ReadHistory {
     if (!read.admitTrack(received, post)) {
       return Optional.empty();
     }
+    recordAliases(read, received, post, nowMillis);
     if (read.track == null || received.version() > read.track.version()) {
       read.post = post;
       read.isStreamed = true;
-      read.absence = null;
+      // An alias can have versions from before its merge that this client has never seen.
+      if (read.primaryId == null || read.absence == null || read.absence.post().equals(post)) {
+        read.clearAbsence();
+      }
     }
     read.track = read.track == null ? received : selectTrack(read.track, received);
     return Optional.of(read.track);
@@ -156,23 +170,62 @@ final class ReadHistory {
     FilterMatcher matcher = new FilterMatcher(filter);
     long nowMillis = head.receivedMillis();
     List<Track> mergedTracks = new ArrayList<>();
+    Map<String, Track> primariesById = new HashMap<>();
+    // The answer can have a separated alias before its former primary.
+    tracks.forEach(
+        received ->
+            recordAliases(renewRead(received.trackId(), nowMillis), received, head.post(), nowMillis));
     for (Track received : tracks) {
       Read read = renewRead(received.trackId(), nowMillis);
-      if (!read.admitTrack(received, head.post())
-          || precedesAbsence(received, read.absence, filter, answer, nowMillis)) {
+      boolean isObsolete = precedesAbsence(received, read.absence, filter, answer, nowMillis);
+      if (!read.admitTrack(received, head.post()) || isObsolete) {
+        findPrimary(read)
+            .map(primary -> TrackOrder.updateAge(primary, received))
+            .filter(matcher::matchesTrack)
+            .ifPresent(primary -> primariesById.put(primary.trackId(), primary));
         continue;
       }
       Track track = read.track == null ? received : selectTrack(read.track, received);
       read.track = track;
       read.post = head.post();
       read.isStreamed = false;
-      read.absence = null;
+      read.clearAbsence();
       if (track.equals(received) || matcher.matchesTrack(track)) {
         mergedTracks.add(track);
       }
     }
+    mergedTracks.forEach(track -> primariesById.remove(track.trackId()));
+    mergedTracks.addAll(primariesById.values());
     removeOldReads(nowMillis);
     return PictureSnapshot.createSnapshot(mergedTracks, head);
+  }
+
+  /** A post that is behind can still have the aliases of {@code received} as tracks. */
+  private void recordAliases(Read read, Track received, URI post, long nowMillis) {
+    if (read.track != null && received.version() <= read.track.version()) {
+      return;
+    }
+    for (String aliasId : read.track == null ? List.<String>of() : read.track.mergedIds()) {
+      Read alias = readsByTrackId.get(aliasId);
+      if (alias != null && received.trackId().equals(alias.primaryId)) {
+        alias.clearAbsence();
+      }
+    }
+    for (String aliasId : received.mergedIds()) {
+      Read alias = renewRead(aliasId, nowMillis);
+      if (alias.track == null || !TrackOrder.followsMerge(alias.track, received)) {
+        alias.primaryId = received.trackId();
+        alias.absence = new Absence(post, nowMillis, null);
+      }
+    }
+  }
+
+  /** Returns the live track that {@code alias} is merged into. */
+  private Optional<Track> findPrimary(Read alias) {
+    return Optional.ofNullable(alias.primaryId)
+        .map(readsByTrackId::get)
+        .filter(primary -> primary.drop == null && primary.absence == null)
+        .map(primary -> primary.track);
   }
 
   /** An absence has no version, so only times order it and another post's {@code received}. */

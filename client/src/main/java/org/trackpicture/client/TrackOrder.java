@@ -29,6 +29,9 @@ final class TrackOrder {
   private static final long SEA_STALE_AFTER_MILLIS = 400_000;
   private static final long DEFAULT_STALE_AFTER_MILLIS = 60_000;
 
+  /** A merged track can keep the position of one source while another's is this much later. */
+  private static final long MAX_CLOCK_DIFFERENCE_MILLIS = 5_000;
+
   private TrackOrder() {}
 
   /**
@@ -42,9 +45,18 @@ final class TrackOrder {
         : Optional.of(holdPosition(shown, received));
   }
 
-  /** Returns {@code received}, with the position of {@code shown} if that is later. */
+  /** Returns whether {@code alias} is later than a {@code primary} that lists it, so separated. */
+  static boolean followsMerge(Track alias, Track primary) {
+    return alias.observedAt() > primary.observedAt() + MAX_CLOCK_DIFFERENCE_MILLIS;
+  }
+
+  /**
+   * Returns {@code received}, with the position of {@code shown} if that is later. After a
+   * separation, that position can be the former alias's.
+   */
   static Track holdPosition(Track shown, Track received) {
-    if (received.observedAt() >= shown.observedAt()) {
+    if (received.observedAt() >= shown.observedAt()
+        || !received.mergedIds().containsAll(shown.mergedIds())) {
       return received;
     }
     ObjectNode merged =

@@ -151,6 +151,23 @@ class ClientPictureTest {
     assertThat(picture.getTracks()).isEmpty();
   }
 
+  @Test
+  void aliasIsShownOnlyWhileItsPrimaryDoesNotListIt() throws IOException {
+    applyMessage(
+        "{'type':'update','track_id':'0','version':4,'observed_at':12000,'merged_ids':['a']}");
+    assertThat(picture.getTracks()).containsOnlyKeys("0");
+
+    picture.startConnection();
+    applyMessage("{'type':'update','track_id':'0','version':2,'observed_at':9000}");
+    applyUpdate(6, 9_500);
+    assertThat(picture.getTracks()).containsOnlyKeys("0");
+
+    applyMessage(
+        "{'type':'update','track_id':'0','previous_version':2,'version':5,'compacted':true,'observed_at':9000}");
+    assertThat(picture.getTracks()).containsOnlyKeys("0", "a");
+    assertThat(picture.getTracks().get("0").observedAt()).isEqualTo(9_000);
+  }
+
   private void applyUpdate(int version, int observedAt) throws IOException {
     applyMessage(
         "{'type':'update','track_id':'a','shard':3,'version':%d,'observed_at':%d}"

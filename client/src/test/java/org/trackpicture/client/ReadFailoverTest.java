@@ -175,6 +175,16 @@ class ReadFailoverTest {
   }
 
   @Test
+  void aliasFromBeforeItsMergeIsReadAsItsPrimary() throws IOException {
+    currentPost.addAnswer(200, "{'track_id':'0','version':4,'observed_at':5,'merged_ids':['a']}");
+    cutOffPost.addAnswer(200, OLD_TRACK, "{'track_id':'0','version':1,'age_ms':90000}");
+    client.findTrack("0");
+
+    assertThat(client.findTrack("a")).map(Track::trackId).hasValue("0");
+    assertThat(client.getTracks(Filter.ALL)).extracting(Track::trackId).containsExactly("0");
+  }
+
+  @Test
   void filterAppliesToTheKeptVersion() throws IOException {
     currentPost.addAnswer(200, "{'track_id':'a','version':2,'affiliation':'hostile'}");
     client.findTrack("a");
