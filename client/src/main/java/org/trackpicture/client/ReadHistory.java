@@ -1,9 +1,8 @@
 package org.trackpicture.client;
 
-import java.util.HashMap;
-
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,7 +48,9 @@ final class ReadHistory {
     /** Whether a stream sent {@link #track}, possibly after a concurrent read was answered. */
     boolean isStreamed;
 
-    /** The track whose newest known state lists this one as an alias, which {@link #absence} dates. */
+    /**
+     * The track whose newest known state lists this one as an alias, which {@link #absence} dates.
+     */
     @Nullable String primaryId;
 
     long timeMillis;
@@ -174,7 +175,8 @@ final class ReadHistory {
     // The answer can have a separated alias before its former primary.
     tracks.forEach(
         received ->
-            recordAliases(renewRead(received.trackId(), nowMillis), received, head.post(), nowMillis));
+            recordAliases(
+                renewRead(received.trackId(), nowMillis), received, head.post(), nowMillis));
     for (Track received : tracks) {
       Read read = renewRead(received.trackId(), nowMillis);
       boolean isObsolete = precedesAbsence(received, read.absence, filter, answer, nowMillis);

@@ -1,13 +1,13 @@
 package org.trackpicture.cli.feed;
 
 import java.util.Collections;
-import org.trackpicture.server.report.Distress;
-import org.trackpicture.server.feed.DistressSignals;
-import org.trackpicture.server.collection.LruMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.trackpicture.server.report.SensorReport;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.server.collection.LruMap;
+import org.trackpicture.server.feed.DistressSignals;
+import org.trackpicture.server.report.Distress;
+import org.trackpicture.server.report.SensorReport;
 
 /**
  * The distress signals of a table, which repeats one in every record and can have any order. A

@@ -411,7 +411,9 @@ class FeedRunTest {
             + rows.replaceAll("(\\S+) ?", "180000000$1,4b1908,54,18,100,900\n");
 
     assertThat(submitFiles(0, writeFile("states.csv", table))).isTrue();
-    assertThat(savedReports).filteredOn(report -> report.has("cot_detail")).hasSize(expectedAlertCount);
+    assertThat(savedReports)
+        .filteredOn(report -> report.has("cot_detail"))
+        .hasSize(expectedAlertCount);
     assertThat(cancellationCount).hasValue(expectedCancellationCount);
   }
 

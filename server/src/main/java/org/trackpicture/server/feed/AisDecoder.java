@@ -1,7 +1,5 @@
 package org.trackpicture.server.feed;
 
-import org.trackpicture.core.host.Clock;
-
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
@@ -69,7 +67,8 @@ final class AisDecoder extends FeedDecoder {
     for (NmeaSentence sentence : sentences) {
       NmeaSentence message = reassembler.addSentence(sentence, source, receivedAtMillis, sink);
       if (message != null) {
-        decodeWholeMessage(message, clocks.takeClock(source, receivedAtMillis), receivedAtMillis, sink);
+        decodeWholeMessage(
+            message, clocks.takeClock(source, receivedAtMillis), receivedAtMillis, sink);
       }
     }
   }

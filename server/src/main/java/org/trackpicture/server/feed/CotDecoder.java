@@ -1,12 +1,11 @@
 package org.trackpicture.server.feed;
 
-import java.util.Objects;
-
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -237,7 +236,8 @@ final class CotDecoder extends FeedDecoder {
     boolean isFurtherAlert =
         !raisedKinds.containsKey(new SenderTrack(source, uid))
             && cancelFurtherAlert(uid, timeMillis, sink);
-    if (isFurtherAlert && uid.getBytes(StandardCharsets.UTF_8).length > ReportFields.MAX_TRACK_ID_BYTES) {
+    if (isFurtherAlert
+        && uid.getBytes(StandardCharsets.UTF_8).length > ReportFields.MAX_TRACK_ID_BYTES) {
       return;
     }
     String trackId = ReportFields.checkTrackId(uid);

@@ -1,8 +1,7 @@
 package org.trackpicture.server.feed;
 
-import org.trackpicture.core.track.AlertKind;
-
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.server.report.OptionalValues;
 
 /** Receives what a {@link FeedDecoder} finds. Every message leads to at least one call. */

@@ -156,7 +156,10 @@ final class NmeaClocks {
     return receivedAtMillis - pace.stallEndMillis > BacklogDetector.MAX_WAIT_MILLIS
         ? clock
         : new Clock(
-            clock.timeText(), clock.receivedAtMillis() + pace.stallMillis, true, clock.maxLagMillis());
+            clock.timeText(),
+            clock.receivedAtMillis() + pace.stallMillis,
+            true,
+            clock.maxLagMillis());
   }
 
   private Pace recordLine(String source, long receivedAtMillis) {

@@ -1,7 +1,5 @@
 package org.trackpicture.server.feed;
 
-import java.util.regex.Pattern;
-
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -10,6 +8,7 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Description;

@@ -49,6 +49,8 @@ final class RecordValues {
           case TRACK_ID, LABEL, MARKING, TEAM, ROLE -> false;
           // ValueSpellings checks these, since "unknown" is one of their values.
           case DOMAIN, AFFILIATION -> false;
+          // For readsb, this word denies an emergency.
+          case EMERGENCY_STATE -> NumberParser.isPlaceholder(text) && !text.equals("none");
           case LAT_HEMISPHERE, LON_HEMISPHERE ->
               NumberParser.isPlaceholder(text) && !Hemispheres.isMinusSign(text);
 
