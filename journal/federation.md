@@ -1,5 +1,7 @@
 # Federation
 
+[Statements have since replaced](federate-statements.md) the corrections that this entry describes.
+
 ## Problem
 
 One flat cluster ends near 300,000 reports/s on 10 Mbit/s links, and a brigade that is cut off from it is a minority. Two
@@ -75,7 +77,7 @@ An independent test on real processes then found seven wrong answers, which `Fed
 - A separated primary returns to its own position without a later time, so the federate kept the alias's position, 5.5 km off, and lost a stale mark (2 of 630 tracks
   in a record). The importer now dates that position one time unit later, and extends the mark over it.
 - An alias's two alerts were cancelled while its track was outside the filter. The export then had only the later one, as ended, which the importer took to replace the earlier one,
-  so it showed that until its expiry (1 of 1,310 tracks in a record). Only a lasting alert now replaces an omitted one, which [still shows for 5.5 s](bug-federate-shows-cancelled-alert.md).
+  so it showed that until its expiry (1 of 1,310 tracks in a record). Only a lasting alert now replaces an omitted one, which [showed for 5.5 s in 0.4.0](bug-federate-shows-cancelled-alert.md).
 
 ## Measurements
 

@@ -36,7 +36,7 @@ class FederatedExpiryTest extends FederatedClusters {
   }
 
   @Test
-  void markerIsSharedAgainAfterTheTombstoneOfItsRetractionIsCollected() {
+  void emergencyIsSharedAgainAfterTheTombstoneOfItsRetractionIsCollected() {
     connectClusters(TrackFilter.ALL);
     saveReport(alpha, "unit", 1, EMERGENCY);
     waitUntil(() -> showsAlert(bravo, "alpha:unit"));

@@ -1,0 +1,14 @@
+# Amendments were lost between clusters (FE15, FE22, FE23, FE27)
+
+**Found by** the independent test of federation in 0.4.0, on real processes.
+
+**How it showed.** A federate's `hostile` did not outlive a drop (FE15). After a local clearing, its later amendments never showed (FE23). An amendment of a hashed id never returned (FE22).
+A clearing during an outage was lost if the origin had merged the track (FE27, which is R10).
+
+**Cause.** A tombstone retracted its statement, and a new stream omitted tombstones. A local clearing outranked every federate, whatever the times. A hash cannot be reversed.
+
+**Fix.** A tombstone states its amendments until it is collected. A clearing outranks only earlier amendments. The importing gateway indexes the hashes of its cluster's long ids.
+
+**Tests.** `FederatedImportTest.federatesAmendmentOutlivesADropInEitherCluster`, `federatesAmendmentReplacesAnEarlierLocalClearing`, `amendmentOfAHashedIdReturnsToItsOrigin` and `clearingOfADroppedImportCrossesInANewStream`.
+
+**Cost.** An amended tombstone takes a place in the exporter's quota. An owner of 0.4.0 computes the older view from the same facts, until it is upgraded.
