@@ -24,7 +24,8 @@ public final class ExportedEvents {
       TrackFacts ownFacts, List<Drop> drops, List<Alert> shown) {
     TrackFacts all = TrackFacts.NONE.withDrops(drops);
     for (Event event : ownFacts.events()) {
-      all = all.joinEvent(flattenEvent(event, ownFacts));
+      all =
+          DisplacedPositions.isPosition(event) ? all : all.joinEvent(flattenEvent(event, ownFacts));
     }
     Predicate<TrackFacts> keepsAlerts =
         facts -> {

@@ -3,6 +3,7 @@ package org.trackpicture.core.facts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Origin;
@@ -20,8 +21,7 @@ final class ImportAdmission {
   private ImportAdmission() {}
 
   /**
-   * Returns the track's next facts, which are {@code joined} unless {@code request} is a
-   * federate's.
+   * Returns the track's next facts, which are {@code joined} unless a federate has a part in them.
    *
    * @param joined {@code held} with all that admission would add for a local source
    * @param endsObject whether the earlier object has expired, or the request starts another
@@ -29,9 +29,31 @@ final class ImportAdmission {
   static TrackFacts confineImport(
       Request request, TrackFacts held, TrackFacts joined, boolean endsObject, long nowMillis) {
     Scope scope = findFederatedScope(request);
-    if (scope == null) {
-      return joined;
+    TrackFacts facts =
+        scope == null
+            ? joined
+            : confineToScope(request, scope, held, joined, endsObject, nowMillis);
+    if (facts.events().isEmpty() || !FederatedFacts.hasFederate(facts)) {
+      return facts;
     }
+    // A sensor's latency can keep its alert from moving the track.
+    Position ofAlert =
+        request instanceof Request.Report report && report.isAlert()
+            ? RequestFacts.createPosition(report, 0)
+            : null;
+    return DisplacedPositions.keepPosition(
+        facts,
+        Stream.concat(
+            Stream.ofNullable(endsObject ? null : held.position()), Stream.ofNullable(ofAlert)));
+  }
+
+  private static TrackFacts confineToScope(
+      Request request,
+      Scope scope,
+      TrackFacts held,
+      TrackFacts joined,
+      boolean endsObject,
+      long nowMillis) {
     TrackFacts stated = request instanceof Request.Facts submitted ? submitted.facts() : null;
     if (stated != null
         && getOrderMillis(stated, scope) < FederatedFacts.getRetractedAtMillis(held, scope)) {

@@ -1,13 +1,16 @@
 package org.trackpicture.core.federation;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.facts.Claim;
+import org.trackpicture.core.facts.DisplacedPositions;
 import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.facts.ExportedEvents;
 import org.trackpicture.core.facts.FederatedFacts;
@@ -21,6 +24,8 @@ import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Markings;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 
@@ -47,8 +52,8 @@ record ExportRules(Federate federate, ClusterSettings settings) {
         && (marking == null || federate.markings().contains((String) marking));
   }
 
-  /** Returns all that is sent for {@code state}. {@code sent} is the stream's previous result. */
-  ExportedTrack selectExport(TrackState state, @Nullable ExportedTrack sent) {
+  /** Returns all that is sent for {@code state}. */
+  ExportedTrack selectExport(TrackState state) {
     ExportedTrack retraction = ExportedTrack.createRetraction(state.id());
     TrackFilter filter = federate.filter();
     Attributes attributes = state.attributes();
@@ -60,9 +65,20 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     TrackFacts facts = TrackFacts.deriveFacts(state, settings);
     TrackFacts ownFacts =
         FederatedFacts.selectOwnFacts(ExportedEvents.markEndedAlerts(facts), federate.name());
+    ownFacts = removeMarkedClaims(ownFacts);
     TrackView ownView = TrackView.computeView(ownFacts, settings);
+    Attributes ownAttributes =
+        new Attributes(
+            ownView,
+            attributes.quality(),
+            attributes.source(),
+            attributes.facts(),
+            attributes.lineage(),
+            false);
+    // A filter on values that the federate has stated would let its imports and exports oscillate.
     if (ownFacts.withMerges(List.of()).equals(TrackFacts.NONE)
-        || !passesFilter(state, ownFacts, ownView, filter)) {
+        || !passesFilter(
+            state, ownFacts.sources().isEmpty() ? attributes : ownAttributes, filter)) {
       return retraction;
     }
     Statement statement = Statement.fromFacts(ownFacts, ownView, state.isExpired());
@@ -72,14 +88,33 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     if (cancelsImportedAlert(ownFacts, facts)) {
       statement = statement.toSupported();
     }
-    Position position = findPosition(state, facts, statement, sent);
     // An operator places what the picture shows, so an import's marks apply to that entry too.
     boolean dependsOnImports =
         statement.isLive()
-            && ((position != null && Scope.isFederateSource(attributes.source()))
-                || ownFacts.sources().stream()
-                    .allMatch(source -> source.source().equals(TrackFacts.MANUAL_ENTRY)));
-    Set<String> ownMarkings = new HashSet<>();
+            && ownFacts.sources().stream()
+                .allMatch(source -> source.source().equals(TrackFacts.MANUAL_ENTRY));
+    Set<String> markings = selectMarkings(facts, ownView, dependsOnImports);
+    if (markings == null) {
+      return retraction;
+    }
+    if (!statement.isLive() || state.dropped()) {
+      return new ExportedTrack(state.id(), statement, null);
+    }
+    Description values = statement.values();
+    if (!markings.isEmpty()) {
+      values = values.withValue(Field.MARKING, Markings.parseMarkings(markings).formatMarkings());
+    }
+    if (Markings.fromAttributes(ownAttributes).isExercise()
+        || (values.exercise() == null && attributes.isExercise() && hasThirdExercise(facts))) {
+      values = values.withValue(Field.EXERCISE, true);
+    }
+    return addPosition(state, ownFacts, statement.withValues(values), filter);
+  }
+
+  /** Returns the markings that the statement carries, or null if the track has an unlisted one. */
+  private @Nullable Set<String> selectMarkings(
+      TrackFacts facts, TrackView ownView, boolean dependsOnImports) {
+    Set<String> carried = new HashSet<>();
     for (SourceFacts source : facts.sources()) {
       boolean isBehindValues =
           !source.scope().isFederated()
@@ -87,38 +122,39 @@ record ExportRules(Federate federate, ClusterSettings settings) {
       List<String> markings = findMarkings(source, facts);
       if (!federate.markings().containsAll(markings)
           && (isBehindValues || !FederatedFacts.isRetracted(facts, source.scope()))) {
-        return retraction;
+        return null;
       }
       if (isBehindValues && isShown(source, facts, ownView)) {
-        ownMarkings.addAll(markings);
+        carried.addAll(markings);
       }
     }
-    if (statement.isLive()) {
-      Description values = statement.values();
-      if (!ownMarkings.isEmpty()) {
-        values =
-            values.withValue(Field.MARKING, Markings.parseMarkings(ownMarkings).formatMarkings());
-      }
-      if (values.exercise() == null && attributes.isExercise() && hasThirdExercise(facts)) {
-        values = values.withValue(Field.EXERCISE, true);
-      }
-      statement = statement.withValues(values);
-    }
-    return new ExportedTrack(state.id(), statement, position);
+    return carried;
   }
 
-  /**
-   * A filter on values that the federate has stated would let its imports and exports oscillate.
-   */
-  private static boolean passesFilter(
-      TrackState state, TrackFacts ownFacts, TrackView ownView, TrackFilter filter) {
-    Attributes attributes = state.attributes();
-    Attributes filtered =
-        ownFacts.sources().isEmpty()
-            ? attributes
-            : new Attributes(
-                ownView, attributes.quality(), "", attributes.facts(), attributes.lineage(), false);
-    return Stream.concat(Stream.of(state.id()), attributes.getMergedIds().stream())
+  /** A source that has retracted its marking has released only what it has stated since. */
+  private static TrackFacts removeMarkedClaims(TrackFacts ownFacts) {
+    List<SourceFacts> sources = new ArrayList<>();
+    for (SourceFacts source : ownFacts.sources()) {
+      Claim marking = source.findClaim(Field.MARKING);
+      Predicate<Claim> isReleased =
+          claim ->
+              marking == null
+                  || Field.isKnown(marking.value())
+                  || claim.field() == Field.EXERCISE
+                  || claim.statedAtMillis() < marking.firstKnownAtMillis()
+                  || claim.statedAtMillis() >= marking.statedAtMillis();
+      sources.add(
+          new SourceFacts(
+              source.scope(),
+              source.source(),
+              source.lastReportAtMillis(),
+              source.claims().stream().filter(isReleased).toList()));
+    }
+    return ownFacts.withSources(sources);
+  }
+
+  private static boolean passesFilter(TrackState state, Attributes filtered, TrackFilter filter) {
+    return Stream.concat(Stream.of(state.id()), state.attributes().getMergedIds().stream())
         .map(id -> new TrackState(id, 0, 0, 0, state.observation(), filtered, false))
         .anyMatch(filter::matchesValues);
   }
@@ -169,23 +205,26 @@ record ExportRules(Federate federate, ClusterSettings settings) {
   }
 
   /**
-   * The position of a separated alias stays here, because its marking has left with it. An imported
-   * one crosses once with a live own alert, without which a third cluster has no track.
+   * An imported position stays here, and so does that of a separated alias, whose marking has left
+   * with it. An alert needs a position to create its track, if only one without a fix.
    */
-  private @Nullable Position findPosition(
-      TrackState state, TrackFacts facts, Statement statement, @Nullable ExportedTrack sent) {
-    String source = state.attributes().source();
-    if (state.dropped() || !statement.isLive() || !FederatedFacts.isOfTrack(facts, source)) {
-      return null;
+  private ExportedTrack addPosition(
+      TrackState state, TrackFacts ownFacts, Statement statement, TrackFilter filter) {
+    if (isOwnPosition(state)) {
+      return new ExportedTrack(state.id(), statement, getPosition(state));
     }
-    String origin = Scope.ofSource(source).cluster();
-    if (origin.isEmpty()) {
-      return getPosition(state);
+    if (!statement.hasAlert()) {
+      return new ExportedTrack(state.id(), statement, null);
     }
-    if (!statement.hasAlert() || origin.equals(federate.name())) {
-      return null;
+    Position displaced = DisplacedPositions.findPosition(ownFacts);
+    if (displaced != null && filter.containsPosition(displaced.observation())) {
+      return new ExportedTrack(state.id(), statement, displaced.withSource(""));
     }
-    return sent != null && sent.position() != null ? sent.position() : getPosition(state);
+    long time = settings.precision().toTime(statement.getAlertedAtMillis());
+    Observation unknown =
+        new Observation(time, 0, 0, Observation.UNKNOWN, Observation.UNKNOWN, Observation.UNKNOWN);
+    return new ExportedTrack(
+        state.id(), statement.toUnreported(), new Position(unknown, Quality.NONE, "", 0, false));
   }
 
   /**
@@ -194,11 +233,17 @@ record ExportRules(Federate federate, ClusterSettings settings) {
    */
   ExportedTrack selectMove(TrackState state, ExportedTrack sent) {
     if (!canExport(state)) {
-      return selectExport(state, sent);
+      return selectExport(state);
     }
-    return sent.position() == null || Scope.isFederateSource(state.attributes().source())
+    return !sent.statement().isLive() || !isOwnPosition(state)
         ? sent
         : new ExportedTrack(state.id(), sent.statement(), getPosition(state));
+  }
+
+  private static boolean isOwnPosition(TrackState state) {
+    Attributes attributes = state.attributes();
+    return !Scope.isFederateSource(attributes.source())
+        && FederatedFacts.isOfTrack(attributes.facts().explicitFacts(), attributes.source());
   }
 
   private static Position getPosition(TrackState state) {

@@ -180,7 +180,7 @@ final class Exporter {
             ? ExportedTrack.createRetraction(id)
             : sent != null && isMove(sent.state(), state)
                 ? rules.selectMove(state, sent.track())
-                : rules.selectExport(state, previous);
+                : rules.selectExport(state);
     boolean isSupported = track.statement().isSupported();
     if (!reservedIds.remove(id)
         && sent == null

@@ -315,8 +315,9 @@ final class Importer {
     entry.submittedAtMillis = isFirst ? nowMillis : entry.submittedAtMillis;
     entry.fieldMask |= statement.values().getFieldMask();
     if (position != null) {
-      entry.reportedAtMillis = precision.toMillis(position.observation().time());
-      entry.statedAtMillis = Math.max(entry.statedAtMillis, entry.reportedAtMillis);
+      long observedAtMillis = precision.toMillis(position.observation().time());
+      entry.reportedAtMillis = position.hasFix() ? observedAtMillis : entry.reportedAtMillis;
+      entry.statedAtMillis = Math.max(entry.statedAtMillis, observedAtMillis);
       if (!needsFacts
           && statement.isReported()
           && position.enteredAtMillis() == 0

@@ -85,6 +85,17 @@ record Statement(
     return new Statement(true, isReported, isWithdrawn, values, decisions);
   }
 
+  Statement toUnreported() {
+    return new Statement(isSupported, false, isWithdrawn, values, decisions);
+  }
+
+  /** Returns the time of its latest live alert, by a clock that the importer accepts. */
+  long getAlertedAtMillis() {
+    return getLiveAlerts(decisions).stream()
+        .mapToLong(alert -> alert.receipts().firstMillis())
+        .reduce(0, Math::max);
+  }
+
   Statement withValues(Description newValues) {
     return new Statement(isSupported, isReported, isWithdrawn, newValues, decisions);
   }

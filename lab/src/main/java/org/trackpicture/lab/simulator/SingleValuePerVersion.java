@@ -10,7 +10,9 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.Drop;
 import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.facts.RequestFacts;
+import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -81,6 +83,17 @@ final class SingleValuePerVersion implements Invariant {
   /**
    * A saved request has moved the track, or changed its view, with which a version gets all facts.
    */
+  /** A saved clearing removes the local label, and so shows a federate's later one. */
+  private static boolean isClearedBeforeFederatesLabel(
+      Request.Amendment amendment, TrackState track) {
+    Origin shown = track.attributes().decisions().labelOrigin();
+    return amendment.label() == null
+        && Scope.isFederateSource(shown.operator())
+        && shown.isAfter(amendment.origin())
+        && track.attributes().facts().facts().amendments().stream()
+            .anyMatch(held -> held.decisions().labelOrigin().equals(amendment.origin()));
+  }
+
   private boolean hasEffect(Request request, Result.Saved saved, TrackState track) {
     Request.Report report = findReport(request);
     // The earlier receipt of an alert's copy can put that alert before a drop.
@@ -88,7 +101,8 @@ final class SingleValuePerVersion implements Invariant {
       return (!track.dropped() || report.isAlert())
           && report.observation().equals(track.observation());
     if (request instanceof Request.Amendment amendment)
-      return Objects.equals(amendment.label(), track.attributes().operatorLabel());
+      return Objects.equals(amendment.label(), track.attributes().operatorLabel())
+          || isClearedBeforeFederatesLabel(amendment, track);
     // A federate's claim can be senior to a saved name.
     if (request instanceof Request.Naming naming
         && !FederatedFacts.hasFederate(track.attributes().facts().facts()))

@@ -7,12 +7,16 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackFilter;
@@ -84,6 +88,47 @@ class FederatedExportTest extends FederatedClusters {
     assertThat(getShownIds(charlie)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void liveAlertCrossesWithItsOwnPositionWhileAFederateMovesTheTrack(boolean hasFix) {
+    SimulatedCluster charlie = addCluster("charlie");
+    connectClusters(TrackFilter.ALL);
+    Observation observation =
+        bravo
+            .settings
+            .precision()
+            .roundObservation(
+                scheduler.getTrueWallMillis(),
+                hasFix ? 0.01 : 0,
+                hasFix ? 1 : 0,
+                Double.NaN,
+                Double.NaN,
+                Double.NaN);
+    saveRequest(
+        bravo, new Request.Report("icao:1", observation, "sensor", EMERGENCY, Quality.NONE));
+    scheduler.runForMillis(16_000);
+    saveReport(alpha, "icao:1", 0.05, FRIEND);
+    waitUntil(() -> getLatitude(bravo, "icao:1") == 0.05);
+
+    federateClusters(bravo, charlie, TrackFilter.ALL, Federate.Quota.DEFAULT);
+
+    assertThat(showsAlert(charlie, "icao:1")).isTrue();
+    assertThat(getLatitude(charlie, "icao:1")).isEqualTo(hasFix ? 0.01 : 0);
+  }
+
+  @Test
+  void labelStaysAfterItsSourceHasRetractedItsMarking() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(
+        alpha, "unit", 0, FRIEND.withValue(Field.MARKING, "SECRET").withValue(Field.LABEL, "HQ"));
+    scheduler.runForMillis(1_000);
+
+    saveReport(alpha, "unit", 0, Description.NONE.withValue(Field.MARKING, ""));
+
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    assertThat(getAttributes(bravo, "alpha:unit").label()).isEmpty();
+  }
+
   @Test
   void trackWithTwoListedMarkingsCarriesBothAndCanBeAmended() {
     connectClusters(TrackFilter.ALL);
@@ -138,6 +183,17 @@ class FederatedExportTest extends FederatedClusters {
     assertThat(getAttributes(charlie, "icao:1").isExercise()).isTrue();
     assertThat(getAttributes(charlie, "icao:1").values().getValue(Field.MARKING))
         .isEqualTo("releasable");
+  }
+
+  @Test
+  void simulatedSourcesAlertIsAnExerciseAlthoughAnotherSourceIsSenior() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "unit", "radar", 0, FRIEND.withValue(Field.EXERCISE, false), Quality.NONE);
+
+    saveReport(alpha, "unit", 0, EMERGENCY.withValue(Field.EXERCISE, true));
+
+    waitUntil(() -> showsAlert(bravo, "alpha:unit"));
+    assertThat(getAttributes(bravo, "alpha:unit").isExercise()).isTrue();
   }
 
   @Test

@@ -46,7 +46,6 @@ final class FederationComparison extends FederatedClusters {
   private final boolean isLine;
   private final List<SharedTrackModel> models = new ArrayList<>();
   private final Set<SimulatedCluster> clustersWithSecrets = new HashSet<>();
-  private final Set<String> idsWithMiddleAlert = new HashSet<>();
   private final List<String> history = new ArrayList<>();
   private @Nullable String difference;
 
@@ -231,7 +230,6 @@ final class FederationComparison extends FederatedClusters {
     int raiser = isConverged ? random.nextInt(clusters.size()) : index;
     switch (isConverged && model.isReported(index) && model.hasAlert(raiser) ? 2 : choice) {
       case 0, 1 -> {
-        if (index == 1) idsWithMiddleAlert.add(id);
         saveAndLog(
             cluster, createReport(index, id, "sensor", 1, createAlertValues(index), Quality.NONE));
         model.onAlert(index);
@@ -323,7 +321,11 @@ final class FederationComparison extends FederatedClusters {
         : result instanceof Result.Saved || result instanceof Result.Superseded;
   }
 
-  /** A live alert of the middle cluster takes its track's position along. */
+  private int getOriginIndex(TrackState imported) {
+    return List.of("alpha", "bravo", "charlie")
+        .indexOf(Scope.ofSource(imported.attributes().source()).cluster());
+  }
+
   private boolean isLeak(SimulatedCluster cluster, TrackState track) {
     int index = clusters.indexOf(cluster);
     long stater =
@@ -335,9 +337,8 @@ final class FederationComparison extends FederatedClusters {
     return (describer != index && !areFederated(index, describer))
         || (Scope.isFederateSource(track.attributes().source())
             && (stater == SECRET_INDEX
-                || (!areFederated(index, (int) stater)
-                    && !idsWithMiddleAlert.contains(track.id())
-                    && isLine)));
+                || (track.observation().hasFix(track.attributes().quality())
+                    && (int) stater != getOriginIndex(track))));
   }
 
   private @Nullable String comparePictures() {
