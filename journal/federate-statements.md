@@ -36,3 +36,8 @@ without corrections, so a separated alias's alert or amendment stays on the prim
 `FederationModelTest` runs seeded histories of two clusters, or three in a line or a triangle. For an id that only its own cluster changes, the origin's picture is the expected import. For a shared id,
 `SharedTrackModel` knows only the saved requests. It leaves open: an imported alert after a local drop or reuse, a cancellation from a cluster that did not show the alert, and a local amendment when a
 federate reuses an id that no local sensor reports. It has no expiry, and no merge at the importer, which only `FederatedExpiryTest` and `FederationTest` cover.
+
+## What failed
+
+A recovery joins an earlier state with the present one, which brought replaced statements back, and made a post keep showing an ancestor (seeds 37 and 83 of `lab simulate --federation`). It now takes each scope from
+the state with the later statement (`FederateSourceTest`). The comparison found that a dropped marking was shown but not sent, and that an operator's drop made a later alias's alert uncertain at the federate alone.

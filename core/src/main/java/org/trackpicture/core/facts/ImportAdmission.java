@@ -3,6 +3,7 @@ package org.trackpicture.core.facts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
@@ -77,6 +78,42 @@ final class ImportAdmission {
             : createReplacement(stated, held, joined.position(), nowMillis);
     return keepCancelledAlerts(
         others, others.joinFacts(imported.withPosition(null).withMerges(List.of())));
+  }
+
+  /**
+   * Returns {@code facts} without those that {@link #confineImport} has replaced in {@code other},
+   * so that a recovery can join the two.
+   */
+  static TrackFacts removeReplaced(TrackFacts facts, TrackFacts other) {
+    if (!FederatedFacts.hasFederate(other)) {
+      return facts;
+    }
+    TrackFacts kept =
+        MergedFacts.selectScopes(
+            facts,
+            scope ->
+                !scope.isFederated()
+                    || FederatedFacts.getRetractedAtMillis(facts, scope)
+                        >= FederatedFacts.getRetractedAtMillis(other, scope));
+    Predicate<Amendments> isOwn = amendments -> amendments.scope().equals(Scope.OWN);
+    if (FederatedFacts.getObjectStartMillis(other, Scope.OWN)
+            > FederatedFacts.getObjectStartMillis(facts, Scope.OWN)
+        && other.amendments().stream().noneMatch(isOwn)) {
+      kept = kept.withAmendments(kept.amendments().stream().filter(isOwn.negate()).toList());
+    }
+    return kept;
+  }
+
+  /**
+   * As {@link #removeReplaced}, and without a displaced position unless {@code earlier} is ahead.
+   */
+  static TrackFacts selectRestorable(TrackFacts earlier, TrackFacts present) {
+    TrackFacts kept = removeReplaced(earlier, present);
+    return earlier.position() != null
+            && present.position() != null
+            && Position.TIME_ORDER.compare(earlier.position(), present.position()) > 0
+        ? kept
+        : kept.selectEvents(event -> !DisplacedPositions.isPosition(event));
   }
 
   private static @Nullable Scope findFederatedScope(Request request) {

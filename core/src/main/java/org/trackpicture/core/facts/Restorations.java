@@ -82,7 +82,9 @@ public final class Restorations {
       return false;
     }
     TrackFacts presentFacts = deriveFacts(present, settings);
-    return !presentFacts.joinFacts(carried.facts().withPosition(null)).equals(presentFacts);
+    TrackFacts facts =
+        ImportAdmission.selectRestorable(carried.facts().withPosition(null), presentFacts);
+    return !presentFacts.joinFacts(facts).equals(presentFacts);
   }
 
   private static TrackFacts deriveFacts(@Nullable TrackState state, ClusterSettings settings) {
@@ -108,6 +110,7 @@ public final class Restorations {
     if (settings.isPastRetention(earlier, nowMillis)) {
       return null;
     }
+    restored = ImportAdmission.selectRestorable(restored, presentFacts);
     Position presentPosition = Objects.requireNonNull(presentFacts.position());
     Position restoredPosition = Objects.requireNonNull(restored.position());
     int order = Position.TIME_ORDER.compare(restoredPosition, presentPosition);
@@ -145,7 +148,9 @@ public final class Restorations {
         isAhead
             ? inheritValidity(restored, presentPosition)
             : inheritValidity(presentFacts, restoredPosition);
-    TrackFacts facts = confirmed.joinFacts(expireNewAlerts(restored, presentFacts, nowMillis));
+    TrackFacts facts =
+        ImportAdmission.removeReplaced(confirmed, restored)
+            .joinFacts(expireNewAlerts(restored, presentFacts, nowMillis));
     facts = FactLimits.limitFacts(facts.withPosition(position.withMinTime(minTime)), settings);
     TrackView view = TrackView.computeView(facts, settings);
     TrackState contents =

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.facts.Amendments;
+import org.trackpicture.core.facts.Claim;
 import org.trackpicture.core.facts.Drop;
 import org.trackpicture.core.facts.FederatedFacts;
+import org.trackpicture.core.facts.RequestFacts;
+import org.trackpicture.core.facts.Restorations;
 import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.facts.TrackView;
 import org.trackpicture.core.track.Affiliation;
@@ -15,9 +19,11 @@ import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
 
 /** The owner's rules for the source that stands for a federate. */
 class FederateSourceTest extends SequencedTrack {
@@ -97,6 +103,47 @@ class FederateSourceTest extends SequencedTrack {
     TrackFacts own =
         FederatedFacts.selectOwnFacts(TrackFacts.deriveFacts(getState(), SETTINGS), "north");
     assertThat(TrackView.computeView(own, SETTINGS).values().affiliation()).isNull();
+  }
+
+  @Test
+  void statementThatArrivesAfterALaterOneChangesNothing() {
+    submitFacts(createStatement(createImport(2), 20));
+
+    submitFacts(createStatement(createAlert(1, FEDERATE), 10));
+
+    assertThat(getAttributes().isAlert()).isFalse();
+  }
+
+  @Test
+  void recoveryRestoresNoStatementThatALaterOneHasReplaced() {
+    submitFacts(createStatement(createAlert(1, FEDERATE), 10));
+    Request.Restoration earlier = createRestoration();
+    submitFacts(createStatement(createImport(2), 20));
+
+    submitRequest(earlier);
+
+    assertThat(getAttributes().isAlert()).isFalse();
+    assertThat(Restorations.carriesOtherFacts(earlier.state(), getState(), SETTINGS)).isFalse();
+  }
+
+  @Test
+  void recoveredStatementReplacesAnEarlierOne() {
+    submitFacts(createStatement(createAlert(1, FEDERATE), 10));
+    TrackState earlier = getState();
+    submitFacts(createStatement(createImport(2), 20));
+    Request.Restoration lost = createRestoration();
+    recoverFromReplica(earlier);
+
+    submitRequest(lost);
+
+    assertThat(getAttributes().isAlert()).isFalse();
+  }
+
+  private static TrackFacts createStatement(Request.Report report, double seconds) {
+    TrackFacts facts = RequestFacts.createFacts(report, SETTINGS);
+    Claim claim = Claim.createClaim(Field.DOMAIN, Domain.SEA, toMillis(seconds));
+    return facts.withSources(
+        List.of(new SourceFacts(SCOPE, FEDERATE, facts.getLastReportMillis(), List.of(claim))));
   }
 
   private Request.Report createImport(double seconds) {
