@@ -1,7 +1,9 @@
 package org.trackpicture.server.fanout;
 
+import java.util.List;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.FederatedFacts;
+import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.TrackState;
 
@@ -35,7 +37,14 @@ public record EncodingContext(
   }
 
   static boolean hadAlert(TrackState track) {
-    return track.attributes().getLastAlertEvent() != null;
+    return track.attributes().getLastAlertEvent() != null || hasLostAlias(track);
+  }
+
+  /** A separated alias takes its alerts along, so that {@code track} has no record of them. */
+  public static boolean hasLostAlias(TrackState track) {
+    List<MergeState> merges = track.attributes().getMerges();
+    return !merges.isEmpty()
+        && merges.stream().anyMatch(merge -> !merge.aliasId().isEmpty() && !merge.isActive());
   }
 
   /**

@@ -89,6 +89,12 @@ public final class Subscription {
     resendIds.add(trackId);
   }
 
+  /** Returns the live track if it passes the filter. Only the encoder may call this. */
+  public @Nullable TrackState findMatchingTrack(String trackId) {
+    TrackState track = picture.findState(trackId);
+    return track != null && request.filter().matches(track) ? track : null;
+  }
+
   void applyResends() {
     for (Iterator<String> iterator = resendIds.iterator(); iterator.hasNext(); ) {
       int slot = picture.findSlotById(iterator.next());

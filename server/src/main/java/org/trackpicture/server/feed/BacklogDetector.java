@@ -8,6 +8,9 @@ final class BacklogDetector {
   /** After a longer pause or silence, an undated message has an unknown age. */
   static final long MAX_WAIT_MILLIS = 50_000;
 
+  /** The same for a message that does not state its second. */
+  private static final long MAX_UNSTAMPED_WAIT_MILLIS = 5_000;
+
   private static final long WINDOW_MILLIS = 2_000;
 
   /** Ends the backlog of a feed whose rate has really risen. */
@@ -16,10 +19,24 @@ final class BacklogDetector {
   /** The usual variation in the message count of a quiet feed's window. */
   private static final int TOLERATED_MESSAGE_COUNT = 10;
 
+  private final long maxPauseMillis;
   private long windowStartMillis;
   private int windowMessageCount;
   private double usualMessageCount;
   private long backlogEndMillis;
+
+  BacklogDetector() {
+    this(MAX_WAIT_MILLIS);
+  }
+
+  private BacklogDetector(long maxPauseMillis) {
+    this.maxPauseMillis = maxPauseMillis;
+  }
+
+  static BacklogDetector forProtocol(FeedProtocol protocol) {
+    return new BacklogDetector(
+        protocol == FeedProtocol.AIS ? MAX_WAIT_MILLIS : MAX_UNSTAMPED_WAIT_MILLIS);
+  }
 
   /** Runs about once a second, so that a longer gap between two calls shows a pause. */
   void recordProgress(long nowMillis) {
@@ -27,7 +44,7 @@ final class BacklogDetector {
     if (windowStartMillis != 0 && elapsedMillis >= 0 && elapsedMillis < WINDOW_MILLIS) {
       return;
     }
-    if (windowStartMillis != 0 && elapsedMillis > MAX_WAIT_MILLIS) {
+    if (windowStartMillis != 0 && elapsedMillis > maxPauseMillis) {
       backlogEndMillis = nowMillis + MAX_DRAIN_MILLIS;
     } else if (nowMillis >= backlogEndMillis) {
       backlogEndMillis = 0;

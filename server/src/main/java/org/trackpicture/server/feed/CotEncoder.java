@@ -1,12 +1,8 @@
 package org.trackpicture.server.feed;
 
 import java.time.Instant;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Alert;
@@ -82,8 +78,8 @@ final class CotEncoder implements StreamEncoder {
   /** That state can also be a later alert, which a cancellation would end. */
   static boolean defersCancellation(Step step, EncodingContext context) {
     return step.previousVersion() == 0
-        && hasHadWarning(step.track())
-        && !isCurrent(step.track().id(), context);
+        && !isCurrent(step.track().id(), context)
+        && !CotAlertUids.findPossible(step.track()).isEmpty();
   }
 
   @Override
@@ -125,19 +121,34 @@ final class CotEncoder implements StreamEncoder {
 
   @Override
   public void encodeRemoval(Step step, EncodingContext context, OutputBuffer output) {
-    encodeDelete(step.track(), true, context, output);
+    encodeDelete(step, true, context, output);
   }
 
   /** A delete that {@code isForced} removes the client's marker. Any other marks it stale. */
+  void encodeDelete(Step step, boolean isForced, EncodingContext context, OutputBuffer output) {
+    encodeDelete(
+        step.track(),
+        findHeldUids(step).addUids(CotAlertUids.findPossible(step.track())),
+        isForced,
+        context,
+        output);
+  }
+
   void encodeDelete(
-      TrackState track, boolean isForced, EncodingContext context, OutputBuffer output) {
-    for (AlertKind kind : getPossibleFurtherKinds(track)) {
-      encodeFurtherAlertEnd(track, kind, context, output);
-    }
-    if (hasHadWarning(track)) {
-      encodeCancellation(track, track.id(), context, output);
-    }
+      TrackState track,
+      CotAlertUids heldUids,
+      boolean isForced,
+      EncodingContext context,
+      OutputBuffer output) {
+    encodeAlertEnds(track, heldUids, context, output);
     encodeDeleteEvent(track, track.id(), isForced, context, output);
+  }
+
+  /** A client whose previous state is no longer known can hold any earlier alert. */
+  private static CotAlertUids findHeldUids(Step step) {
+    return step.previous() != null
+        ? CotAlertUids.findShown(step.previous())
+        : CotAlertUids.findPossible(step.track());
   }
 
   private void encodeState(
@@ -150,7 +161,8 @@ final class CotEncoder implements StreamEncoder {
     List<Alert> alerts = track.attributes().alerts();
     // ATAK removes the marker of a cancelled uid, so the update follows the cancellation.
     if (!defersCancellation(step, context)) {
-      encodeAlertEnds(step, context, output);
+      encodeAlertEnds(
+          track, findHeldUids(step).removeUids(CotAlertUids.findShown(track)), context, output);
     }
     long staleAtMillis =
         Math.max(
@@ -177,21 +189,15 @@ final class CotEncoder implements StreamEncoder {
     }
   }
 
-  /** A client whose previous state is no longer known can hold any earlier alert. */
-  private void encodeAlertEnds(Step step, EncodingContext context, OutputBuffer output) {
-    TrackState track = step.track();
-    TrackState previous = step.previous();
-    if (previous == null
-        ? track.attributes().getEvents().isEmpty()
-        : !previous.attributes().isAlert() || previous.dropped()) {
+  void encodeAlertEnds(
+      TrackState track, CotAlertUids endedUids, EncodingContext context, OutputBuffer output) {
+    if (endedUids.isEmpty()) {
       return;
     }
-    Set<AlertKind> endedKinds =
-        previous == null ? getPossibleFurtherKinds(track) : getFurtherKinds(previous);
-    endedKinds.removeAll(getFurtherKinds(track));
-    endedKinds.forEach(kind -> encodeFurtherAlertEnd(track, kind, context, output));
-    if ((previous == null ? hasHadWarning(track) : showsWarning(previous))
-        && !showsWarning(track)) {
+    endedUids
+        .listFurtherKinds()
+        .forEach(kind -> encodeFurtherAlertEnd(track, kind, context, output));
+    if (endedUids.hasOwnUid()) {
       encodeCancellation(track, track.id(), context, output);
     }
   }
@@ -289,35 +295,5 @@ final class CotEncoder implements StreamEncoder {
 
   static String getAlertUidSuffix(AlertKind kind) {
     return "-" + ReportFields.getPublicName(kind);
-  }
-
-  /** Returns the kinds of the alerts after the most severe one. */
-  private static Set<AlertKind> getFurtherKinds(TrackState track) {
-    Set<AlertKind> kinds = EnumSet.noneOf(AlertKind.class);
-    track.attributes().alerts().stream().skip(1).map(Alert::kind).forEach(kinds::add);
-    return kinds;
-  }
-
-  /** Returns the kinds that can have been active beside a more severe one. */
-  private static Set<AlertKind> getPossibleFurtherKinds(TrackState track) {
-    Set<AlertKind> kinds = EnumSet.noneOf(AlertKind.class);
-    track.attributes().getEvents().stream()
-        .filter(Event::isAlert)
-        .map(event -> Objects.requireNonNull(event.key().kind()))
-        .distinct()
-        .sorted()
-        .skip(1)
-        .forEach(kinds::add);
-    return kinds;
-  }
-
-  private static boolean hasHadWarning(TrackState track) {
-    return track.attributes().getEvents().stream()
-        .anyMatch(event -> event.isAlert() && CotTrackEvent.raisesWarning(event.key().kind()));
-  }
-
-  private static boolean showsWarning(TrackState track) {
-    return track.attributes().isAlert()
-        && CotTrackEvent.raisesWarning(track.attributes().alerts().get(0).kind());
   }
 }

@@ -91,7 +91,7 @@ public final class DistressSignals {
     Distress active = state == null ? null : state.distress();
     if (distress == null) {
       if (state != null && active != null) {
-        long endMillis = timeMillis == state.alertedAtMillis() ? timeMillis + 1 : timeMillis;
+        long endMillis = dateEvent(state, timeMillis);
         statesByTrack.put(trackId, new State(null, timeMillis, endMillis, 0));
         sink.onCancellation(trackId, AlertKind.EMERGENCY, endMillis, isDated);
       }
@@ -112,8 +112,16 @@ public final class DistressSignals {
       raised = isMissing ? active : distress;
       retryMillis = Math.max(MIN_RETRY_MILLIS, Math.min(2 * pendingMillis, REPEAT_INTERVAL_MILLIS));
     }
-    statesByTrack.put(trackId, new State(raised, timeMillis, timeMillis, retryMillis));
-    sink.onReport(raised.createAlert(trackId, timeMillis, description), isDated);
+    long alertMillis = dateEvent(state, timeMillis);
+    statesByTrack.put(trackId, new State(raised, timeMillis, alertMillis, retryMillis));
+    sink.onReport(raised.createAlert(trackId, alertMillis, description), isDated);
     return true;
+  }
+
+  /** A backlog's messages can share one time, but each alert or end must follow the last one. */
+  private static long dateEvent(@Nullable State state, long timeMillis) {
+    return state != null && state.alertedAtMillis() - timeMillis < MIN_RETRY_MILLIS
+        ? Math.max(timeMillis, state.alertedAtMillis() + 1)
+        : timeMillis;
   }
 }

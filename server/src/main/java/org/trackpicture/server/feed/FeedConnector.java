@@ -7,7 +7,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -24,9 +23,6 @@ import org.trackpicture.server.task.TaskErrors;
 final class FeedConnector {
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final long RECONNECT_DELAY_MILLIS = 1_000;
-
-  /** A source that vanished without closing its connection is reconnected after this silence. */
-  private static final int READ_TIMEOUT_SECONDS = 120;
 
   /** Each feed has at most one lookup in progress. */
   private static final Executor RESOLVER =
@@ -54,7 +50,7 @@ final class FeedConnector {
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel channel) {
-                    channel.pipeline().addLast(new ReadTimeoutHandler(READ_TIMEOUT_SECONDS));
+                    FeedServer.enableKeepalive(channel);
                     addHandlers.accept(channel);
                   }
                 });

@@ -34,6 +34,7 @@ import org.trackpicture.server.task.TaskErrors;
 /** Decodes the frames or datagrams of one channel, and submits what its credential allows. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implements FeedSink {
+  private static final long MAX_RECEIPT_LEAD_MILLIS = 250;
 
   private final FeedServices services;
   private final FeedProtocol protocol;
@@ -44,6 +45,8 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   private final BacklogDetector backlog;
   private boolean isLastReportUndated;
   private long receivedAtMillis;
+  private long eventReceiptMillis;
+  private boolean followsRemoval;
   private InetSocketAddress sender = new InetSocketAddress(0);
   private String sensorSuffix = "";
   private boolean hasPendingPing;
@@ -223,10 +226,26 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
 
   /** A retry keeps this receipt. */
   private Request stampRequest(Request request) {
+    long receiptMillis = selectReceiptMillis(request);
     return new Receipt(
             protocol == FeedProtocol.COT ? Receipt.Channel.COT : Receipt.Channel.FEED,
-            receivedAtMillis)
+            receiptMillis)
         .stampRequest(request);
+  }
+
+  /** An alert that follows a removal within one millisecond must not have the same receipt. */
+  private long selectReceiptMillis(Request request) {
+    boolean isRemoval = request instanceof Request.Withdrawal;
+    if (!isRemoval && !(request instanceof Request.Report report && report.isAlert())) {
+      return receivedAtMillis;
+    }
+    long minMillis = eventReceiptMillis + (followsRemoval && !isRemoval ? 1 : 0);
+    eventReceiptMillis =
+        minMillis - receivedAtMillis < MAX_RECEIPT_LEAD_MILLIS
+            ? Math.max(minMillis, receivedAtMillis)
+            : receivedAtMillis;
+    followsRemoval = isRemoval;
+    return eventReceiptMillis;
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.SocketChannelConfig;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -66,6 +67,8 @@ public final class FeedServer implements AutoCloseable {
 
   private final ConnectionQuota connectionQuota;
   private final PeriodicTask retransmissionMonitor;
+  private final SentMarkers sentMarkers;
+  private final PeriodicTask markerWriter;
   private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter(System::nanoTime);
 
   private FeedServer(FeedSettings settings, FeedServices services) {
@@ -83,6 +86,12 @@ public final class FeedServer implements AutoCloseable {
         0,
         RetryQueue.RETRY_INTERVAL_MILLIS,
         () -> services.retries().retryRequests(eventLoop));
+    sentMarkers = new SentMarkers(settings.markerFiles());
+    markerWriter =
+        new PeriodicTask(
+            "tak-markers",
+            SentMarkers.STORE_INTERVAL_MILLIS,
+            () -> sentMarkers.storeChanges(services.post().getClusterTimeMillis()));
     retransmissionMonitor = RetransmissionMonitor.startMonitor(connectionQuota);
   }
 
@@ -98,7 +107,9 @@ public final class FeedServer implements AutoCloseable {
             settings.cotAddress(),
             submitter,
             server.limitHandshakes(
-                submitter, new TakServer(settings, services, submitter)::acceptConnection));
+                submitter,
+                new TakServer(settings, services, submitter, server.sentMarkers)
+                    ::acceptConnection));
       }
       for (FeedsConfig.Feed feed : settings.feeds().feeds()) {
         server.startFeed(feed);
@@ -116,6 +127,19 @@ public final class FeedServer implements AutoCloseable {
     multicastExecutor.shutdownNow();
     udpEventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    markerWriter.close();
+    sentMarkers.writeFiles();
+  }
+
+  /** A read timeout would also close a quiet connection, and one whose data waits after a pause. */
+  static void enableKeepalive(SocketChannel channel) {
+    SocketChannelConfig config = channel.config().setKeepAlive(true);
+    config.setOption(
+        NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS);
+    config.setOption(
+        NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEPALIVE_INTERVAL_SECONDS);
+    config.setOption(
+        NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBE_COUNT);
   }
 
   private static EventLoopGroup createEventLoop(String threadName) {
@@ -148,7 +172,7 @@ public final class FeedServer implements AutoCloseable {
             : feed.protocol()
                 .createDecoder(
                     new TimeParser(feed.timeZone(), null), settings.cluster().clusterId());
-    BacklogDetector backlog = new BacklogDetector();
+    BacklogDetector backlog = BacklogDetector.forProtocol(feed.protocol());
     TaskErrors.schedulePeriodicTask(
         eventLoop,
         0,
@@ -245,14 +269,6 @@ public final class FeedServer implements AutoCloseable {
             .group(eventLoop)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(
-                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS)
-            .childOption(
-                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
-                KEEPALIVE_INTERVAL_SECONDS)
-            .childOption(
-                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBE_COUNT)
             .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
             // A connection that has sent its events and closed is seen as closed in the same read.
             .childOption(
@@ -267,6 +283,7 @@ public final class FeedServer implements AutoCloseable {
                     Runnable countLimit =
                         () -> submitter.getCounters().countEvent("connection_limit");
                     if (connectionQuota.admitConnection(channel, countLimit)) {
+                      enableKeepalive(channel);
                       addHandlers.accept(channel);
                     } else {
                       countLimit.run();

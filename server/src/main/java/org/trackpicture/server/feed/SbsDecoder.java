@@ -87,23 +87,54 @@ final class SbsDecoder extends FeedDecoder {
           receivedAtMillis,
           sink);
     }
-    if (values.hasPosition()) {
-      SensorReport report = createReport(trackId, track, values, timeMillis, isDated);
-      boolean canBeStationary = values.isOnGround() || !Double.isNaN(report.speedMetresPerSecond());
-      if (!isDated
-          && !repeats.acceptMessage(
-              track,
-              report,
-              values.latitude() + "," + values.longitude() + "," + values.altitude(),
-              canBeStationary ? Cadence.ANY_TIME : Cadence.NEVER,
-              receivedAtMillis)) {
-        sink.onEvent("repeated");
-        return;
+    boolean isUsable = false;
+    try {
+      isUsable =
+          !values.hasPosition()
+              || reportPosition(
+                  createReport(trackId, track, values, timeMillis, isDated),
+                  values,
+                  isDated,
+                  receivedAtMillis,
+                  sink);
+    } finally {
+      // A copy or an invalid line can raise a signal, but ends none.
+      if (isUsable || findDistress(values) != null) {
+        reportSignal(trackId, values, timeMillis, isDated, sink);
       }
-      sink.onReport(report, isDated);
     }
-    storeValues(track, values, timeMillis);
-    reportSignal(trackId, values, timeMillis, isDated, sink);
+    if (isUsable) {
+      storeValues(track, values, timeMillis);
+    }
+  }
+
+  /** Returns false for a copy. */
+  private boolean reportPosition(
+      SensorReport report,
+      SbsValues values,
+      boolean isDated,
+      long receivedAtMillis,
+      FeedSink sink) {
+    boolean canBeStationary = values.isOnGround() || !Double.isNaN(report.speedMetresPerSecond());
+    if (!isDated
+        && !repeats.acceptMessage(
+            tracks.getTrack(report.trackId()),
+            report,
+            values.latitude() + "," + values.longitude() + "," + values.altitude(),
+            canBeStationary ? Cadence.ANY_TIME : Cadence.NEVER,
+            receivedAtMillis)) {
+      sink.onEvent("repeated");
+      return false;
+    }
+    sink.onReport(report, isDated);
+    return true;
+  }
+
+  private static @Nullable Distress findDistress(SbsValues values) {
+    Distress squawked = Distress.fromSquawk(values.squawk());
+    return squawked == null && Boolean.TRUE.equals(values.hasEmergencyFlag())
+        ? Distress.GENERAL
+        : squawked;
   }
 
   /**
@@ -111,11 +142,7 @@ final class SbsDecoder extends FeedDecoder {
    */
   private void reportSignal(
       String trackId, SbsValues values, long timeMillis, boolean isDated, FeedSink sink) {
-    Distress squawked = Distress.fromSquawk(values.squawk());
-    Distress distress =
-        squawked == null && Boolean.TRUE.equals(values.hasEmergencyFlag())
-            ? Distress.GENERAL
-            : squawked;
+    Distress distress = findDistress(values);
     if (distress != null
         || Distress.isStatedBySquawk(values.squawk())
         || (values.hasEmergencyFlag() != null

@@ -3,6 +3,7 @@ package org.trackpicture.server.feed;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.TrackState;
@@ -18,13 +19,15 @@ import org.trackpicture.server.fanout.StreamEncoder;
  * instance.
  */
 final class TakContacts {
+  private record ShownContact(TrackState state, String note) {}
+
   private final Function<String, @Nullable LocalContact> contactFinder;
   private final CotEncoder encoder;
 
   /** Withholds from the client what it has sent itself. */
   private final StreamEncoder session;
 
-  private final Map<String, TrackState> statesById = new HashMap<>();
+  private final Map<String, ShownContact> contactsById = new HashMap<>();
 
   /** The id whose step this class is passing to {@link #session}. */
   private @Nullable String activeId;
@@ -40,7 +43,9 @@ final class TakContacts {
 
   /** Returns whether the client's marker shows a contact, which a saved state would move back. */
   boolean showsContact(String trackId) {
-    return !statesById.isEmpty() && statesById.containsKey(trackId) && !trackId.equals(activeId);
+    return !contactsById.isEmpty()
+        && contactsById.containsKey(trackId)
+        && !trackId.equals(activeId);
   }
 
   /**
@@ -66,13 +71,31 @@ final class TakContacts {
               + Instant.ofEpochMilli(context.getObservedAtMillis(saved))
               + ".";
     }
-    TrackState previous = statesById.put(state.id(), state);
-    encodeUpdate(createStep(state, previous == null ? saved : previous), note, context, output);
+    ShownContact previous = contactsById.put(state.id(), new ShownContact(state, note));
+    encodeUpdate(
+        createStep(state, previous == null ? saved : previous.state()), note, context, output);
+  }
+
+  @Nullable TrackState findShownState(String trackId) {
+    ShownContact shown = contactsById.get(trackId);
+    return shown == null ? null : shown.state();
+  }
+
+  /** Ends those of {@code heldUids} that the shown contact lacks, which removes its marker. */
+  void endAlerts(
+      String trackId, CotAlertUids heldUids, EncodingContext context, OutputBuffer output) {
+    ShownContact shown = Objects.requireNonNull(contactsById.get(trackId));
+    CotAlertUids endedUids = heldUids.removeUids(CotAlertUids.findShown(shown.state()));
+    if (!endedUids.isEmpty()) {
+      encoder.encodeAlertEnds(shown.state(), endedUids, context, output);
+      encodeUpdate(createStep(shown.state(), shown.state()), shown.note(), context, output);
+    }
   }
 
   void encodeContactEnd(
       String trackId, @Nullable TrackState saved, EncodingContext context, OutputBuffer output) {
-    TrackState previous = statesById.remove(trackId);
+    TrackState previous = findShownState(trackId);
+    contactsById.remove(trackId);
     if (previous != null && saved != null) {
       // The client keeps the contact's remark until another replaces it.
       encodeUpdate(createStep(saved, previous), "Saved.", context, output);

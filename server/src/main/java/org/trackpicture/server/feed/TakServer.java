@@ -56,13 +56,19 @@ final class TakServer {
   private final FeedSubmitter submitter;
   private final ServerTls serverTls;
   private final Map<String, TrackFilter> filtersByClient;
+  private final SentMarkers sentMarkers;
   private final CotDecoder decoder;
   private final CotEncoder encoder;
   private final TakAuthors authors = new TakAuthors();
   private final Map<String, byte[]> framesByEvent = TakNegotiator.createFrameCache();
 
-  TakServer(FeedSettings settings, FeedServices services, FeedSubmitter submitter)
+  TakServer(
+      FeedSettings settings,
+      FeedServices services,
+      FeedSubmitter submitter,
+      SentMarkers sentMarkers)
       throws IOException {
+    this.sentMarkers = sentMarkers;
     this.services = services;
     this.submitter = submitter;
     TlsFiles files = settings.tlsFiles();
@@ -116,7 +122,12 @@ final class TakServer {
             authors,
             new TakAuthors.Client(credential.id(), channel.remoteAddress().getAddress()),
             encoder,
-            services.fanOut().getLocalContacts()::findContact);
+            services.fanOut().getLocalContacts()::findContact,
+            new MarkerSweep(
+                sentMarkers,
+                filtersByClient.containsKey(credential.id())
+                    ? credential.id()
+                    : SentMarkers.UNFILTERED));
     channel
         .eventLoop()
         .schedule(session::resolveAuthor, AUTHOR_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
@@ -194,6 +205,7 @@ final class TakServer {
                 new ChannelSink(channel));
     channel.closeFuture().addListener(closed -> subscription.cancelStream());
     session.setResender(subscription::resendTrack);
+    session.setTrackFinder(subscription::findMatchingTrack);
   }
 
   /** A failed handshake is counted by its listener, and needs no stack trace in the log. */

@@ -1,7 +1,9 @@
 package org.trackpicture.server.feed;
 
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -13,6 +15,7 @@ import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -21,6 +24,7 @@ import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.Step;
 import org.trackpicture.server.fanout.StreamEncoder;
+import org.trackpicture.server.feed.SentMarkers.Marker;
 import org.trackpicture.server.feed.TakAuthors.Submission;
 
 /**
@@ -28,12 +32,17 @@ import org.trackpicture.server.feed.TakAuthors.Submission;
  * a client gets neither its own events back nor a forced delete of its own marker.
  */
 final class TakSession implements RequestOrigin, StreamEncoder {
+  private static final Observation NO_POSITION =
+      new Observation(0, 0, 0, Observation.UNKNOWN, Observation.UNKNOWN, Observation.UNKNOWN);
+
   private final TakAuthors authors;
   private final TakAuthors.Client client;
   private final CotEncoder encoder;
   private final TakContacts contacts;
   private long authorId;
+  private final MarkerSweep sweep;
   private Consumer<String> resender = unused -> {};
+  private @Nullable Function<String, @Nullable TrackState> trackFinder;
 
   /** The tracks that were withheld while the client may be another device than the last one. */
   private final Set<String> withheldIds = new HashSet<>();
@@ -41,10 +50,16 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   /** The tracks that this connection was the first of its author to report in that time. */
   private final Set<String> newTrackIds = new HashSet<>();
 
-  /** The tracks that are sent again once the post is current, because they may be outdated. */
-  private final Set<String> deferredIds = new HashSet<>();
+  /**
+   * The tracks that are sent again once the post is current, because they may be outdated, with the
+   * alerts that the client can hold of them.
+   */
+  private final Map<String, CotAlertUids> deferredUidsById = new HashMap<>();
 
   private boolean isAuthorResolved;
+
+  /** Whether the client has been sent the contacts of its first picture. */
+  private boolean hasContacts;
 
   /** The cluster time of the first state or status for this connection. */
   private long connectedAtMillis = Long.MAX_VALUE;
@@ -53,7 +68,9 @@ final class TakSession implements RequestOrigin, StreamEncoder {
       TakAuthors authors,
       TakAuthors.Client client,
       CotEncoder encoder,
-      Function<String, @Nullable LocalContact> contactFinder) {
+      Function<String, @Nullable LocalContact> contactFinder,
+      MarkerSweep sweep) {
+    this.sweep = sweep;
     contacts = new TakContacts(contactFinder, encoder, this);
     this.authors = authors;
     this.client = client;
@@ -64,6 +81,11 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   /** {@code newResender} sends the client a track's state again. */
   synchronized void setResender(Consumer<String> newResender) {
     resender = newResender;
+  }
+
+  /** {@code newTrackFinder} returns the saved track of an id if it passes the client's filter. */
+  synchronized void setTrackFinder(Function<String, @Nullable TrackState> newTrackFinder) {
+    trackFinder = newTrackFinder;
   }
 
   /**
@@ -132,17 +154,24 @@ final class TakSession implements RequestOrigin, StreamEncoder {
 
   @Override
   public synchronized boolean admitUpdate(Step step, EncodingContext context) {
-    connectedAtMillis = Math.min(connectedAtMillis, context.nowMillis());
-    if (contacts.showsContact(step.track().id())) {
-      return false;
+    boolean isAdmitted = admitStep(step, contacts.awaitsContact(step), context);
+    if (isAdmitted) {
+      sweep.onUpdate(step.track(), context);
     }
-    if (contacts.awaitsContact(step)) {
-      deferredIds.add(step.track().id());
+    return isAdmitted;
+  }
+
+  private boolean admitStep(Step step, boolean awaitsContact, EncodingContext context) {
+    connectedAtMillis = Math.min(connectedAtMillis, context.nowMillis());
+    if (contacts.showsContact(step.track().id()) || awaitsContact) {
+      if (step.previousVersion() == 0) {
+        deferTrack(step.track());
+      }
       return false;
     }
     if (CotEncoder.defersCancellation(step, context)
         || (CotEncoder.mayBeOutdated(step, context) && !context.isStale(step.track()))) {
-      deferredIds.add(step.track().id());
+      deferTrack(step.track());
     }
     Submission submission = authors.findSubmission(authorId, step.track().id());
     Request.Report report = submission == null ? null : submission.report();
@@ -162,6 +191,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
 
   @Override
   public void encodeUpdate(Step step, EncodingContext context, OutputBuffer output) {
+    endUnrecordedAlerts(step, context, output);
     encoder.encodeUpdate(step, context, output);
   }
 
@@ -170,12 +200,16 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   public synchronized void encodeRemoval(Step step, EncodingContext context, OutputBuffer output) {
     TrackState track = step.track();
     boolean isAuthor = isOwnMarker(track, context.settings().precision());
-    if (!admitUpdate(step, context)) {
+    // A contact that has not been sent by then is outside the filter.
+    boolean awaitsContact = !hasContacts && contacts.awaitsContact(step);
+    if (!admitStep(step, awaitsContact, context)) {
       return;
     }
+    endUnrecordedAlerts(step, context, output);
     if (!isAuthor || !context.settings().isExpired(track, context.nowMillis())) {
-      encoder.encodeDelete(track, !isAuthor, context, output);
+      encoder.encodeDelete(step, !isAuthor, context, output);
     }
+    sweep.onRemoval(track.id());
   }
 
   /** CoT has no message after which a client could discard the tracks that it was not sent. */
@@ -190,7 +224,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
     if (CotEncoder.isCurrent(step.track().id(), context)) {
       encodeRemoval(step, context, output);
     } else {
-      deferredIds.add(step.track().id());
+      deferTrack(step.track());
     }
   }
 
@@ -214,10 +248,79 @@ final class TakSession implements RequestOrigin, StreamEncoder {
       int backlogCount, EncodingContext context, OutputBuffer output) {
     connectedAtMillis = Math.min(connectedAtMillis, context.nowMillis());
     for (String trackId :
-        deferredIds.stream().filter(id -> CotEncoder.isCurrent(id, context)).toList()) {
-      deferredIds.remove(trackId);
-      resender.accept(trackId);
+        deferredUidsById.keySet().stream()
+            .filter(id -> CotEncoder.isCurrent(id, context))
+            .toList()) {
+      CotAlertUids heldUids = Objects.requireNonNull(deferredUidsById.remove(trackId));
+      if (!contacts.showsContact(trackId)) {
+        resender.accept(trackId);
+      } else if (!hasOwnAlert(trackId)) {
+        contacts.endAlerts(trackId, heldUids, context, output);
+      }
     }
+    Function<String, @Nullable TrackState> finder = trackFinder;
+    if (finder != null) {
+      sweep.continueSweep(
+          context,
+          (trackId, marker) ->
+              reconcileMarker(trackId, marker, finder.apply(trackId), context, output));
+    }
+  }
+
+  @Override
+  public synchronized void encodeContactsSynced(EncodingContext context, OutputBuffer output) {
+    hasContacts = true;
+    sweep.startSweep(context);
+  }
+
+  /** Ends what the picture no longer has of a {@code marker} that the device can hold. */
+  private void reconcileMarker(
+      String trackId,
+      Marker marker,
+      @Nullable TrackState saved,
+      EncodingContext context,
+      OutputBuffer output) {
+    if (hasOwnAlert(trackId)) {
+      return;
+    }
+    if (contacts.showsContact(trackId)) {
+      contacts.endAlerts(trackId, marker.alertUids(), context, output);
+    } else if (saved == null) {
+      boolean isAuthor =
+          marker.source().equals(client.credentialId()) || findOwnReport(trackId) != null;
+      TrackState tombstone = new TrackState(trackId, 0, 0, 0, NO_POSITION, Attributes.NONE, true);
+      encoder.encodeDelete(tombstone, marker.alertUids(), !isAuthor, context, output);
+    } else {
+      // The first picture has ended the alerts that the track has a record of.
+      CotAlertUids endedUids = sweep.findUnrecordedUids(saved);
+      if (!endedUids.isEmpty()) {
+        encoder.encodeAlertEnds(saved, endedUids, context, output);
+        resender.accept(trackId);
+      }
+    }
+  }
+
+  /** A slow client can skip the version in which a restore has removed an alert's record. */
+  private void endUnrecordedAlerts(Step step, EncodingContext context, OutputBuffer output) {
+    if (step.previous() == null && step.previousVersion() != 0) {
+      encoder.encodeAlertEnds(
+          step.track(), sweep.findUnrecordedUids(step.track()), context, output);
+    }
+  }
+
+  /** The device's alert can be on its way to the picture. */
+  private boolean hasOwnAlert(String trackId) {
+    Request.Report report = findOwnReport(trackId);
+    return report != null && report.isAlert();
+  }
+
+  private Request.@Nullable Report findOwnReport(String trackId) {
+    Submission submission = authors.findSubmission(authorId, trackId);
+    return submission == null || submission.isWithdrawn() ? null : submission.report();
+  }
+
+  private void deferTrack(TrackState track) {
+    deferredUidsById.merge(track.id(), CotAlertUids.findPossible(track), CotAlertUids::addUids);
   }
 
   /**
@@ -288,7 +391,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   }
 
   /** Returns the source of the type that a client gets, which can be that of an ended alert. */
-  private static String getTypeSource(TrackState track) {
+  static String getTypeSource(TrackState track) {
     Attributes attributes = track.attributes();
     if (attributes.isAlert()) {
       return attributes.alerts().get(0).source();

@@ -156,6 +156,15 @@ public record PostConfig(
         feeds,
         cotAddress,
         tlsFiles,
-        ConnectionLimits.computeForProcess(maxConnections));
+        ConnectionLimits.computeForProcess(maxConnections),
+        getCopyFiles(getName() + ".markers"));
+  }
+
+  /** One copy survives a restore of the data directory, and one a read-only configuration. */
+  private List<Path> getCopyFiles(String name) {
+    return Stream.of(rosterCopyFile.resolveSibling(name), dataDirectory.resolve(name))
+        .map(Path::normalize)
+        .distinct()
+        .toList();
   }
 }

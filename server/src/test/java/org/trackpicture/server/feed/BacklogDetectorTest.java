@@ -51,4 +51,13 @@ class BacklogDetectorTest {
     }
     return admittedCount;
   }
+
+  @ParameterizedTest
+  @CsvSource({"AIS, true", "SBS, false", "ASTERIX, false"})
+  void onlyAMessageWithItsSecondSurvivesAShortPause(FeedProtocol protocol, boolean isAdmitted) {
+    BacklogDetector paused = BacklogDetector.forProtocol(protocol);
+    paused.recordProgress(1_000);
+
+    assertThat(paused.admitMessage(21_000)).isEqualTo(isAdmitted);
+  }
 }

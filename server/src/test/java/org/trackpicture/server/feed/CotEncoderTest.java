@@ -78,7 +78,7 @@ class CotEncoderTest {
     assertThat(sink.others).containsExactly("repeated", "repeated");
     sink.others.clear();
     new CotDecoder("other cluster").decodeMessage(events, "relay", FakePost.NOW_MILLIS, sink);
-    assertThat(sink.others).hasSize(2).doesNotContain("repeated");
+    assertThat(sink.others).containsExactly("cancel u EMERGENCY", "withdraw u", "delete u");
   }
 
   @Test

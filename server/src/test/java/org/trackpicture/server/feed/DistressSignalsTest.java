@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.server.report.Distress;
 import org.trackpicture.server.report.SensorReport;
@@ -61,6 +62,28 @@ class DistressSignalsTest {
 
     assertThat(getSignals(sbs)).hasSize(1);
     assertThat(getCancellations(sbs)).isEmpty();
+  }
+
+  @Test
+  void alertFollowsTheCancellationThatWasReadInTheSameMillisecond() {
+    sbs.decodeAt(
+        0,
+        createSquawkLine("7700,0,0"),
+        createSquawkLine("1000,0,0"),
+        createSquawkLine("7600,0,0"));
+
+    assertThat(sbs.reports)
+        .extracting(report -> report.observedAtMillis() - RecordingSink.NOW_MILLIS)
+        .containsExactly(0L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {54, 95})
+  void repeatedOrInvalidPositionStillRaisesItsSignal(int latitude) {
+    sbs.decodeAt(0, "MSG,3,1,1,A1,1,,,,,,9000,,,54,18,,,0,0,0,0");
+    sbs.decodeAt(500, "MSG,3,1,1,A1,1,,,,,,9000,,," + latitude + ",18,,,0,-1,0,0");
+
+    assertThat(getSignals(sbs)).containsExactly(Distress.GENERAL);
   }
 
   @Test

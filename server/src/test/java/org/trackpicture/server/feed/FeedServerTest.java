@@ -9,6 +9,7 @@ import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
@@ -145,6 +147,27 @@ class FeedServerTest {
     }
   }
 
+  @Test
+  void connectionToASourceHasKeepaliveAndNoReadTimeout() throws Exception {
+    EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    CompletableFuture<List<Boolean>> properties = new CompletableFuture<>();
+    try (ServerSocket source = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      new FeedConnector(
+              eventLoop,
+              new HostPort("127.0.0.1", source.getLocalPort()),
+              new FeedCounters("feed", "cot"),
+              channel ->
+                  properties.complete(
+                      List.of(
+                          channel.config().isKeepAlive(),
+                          channel.pipeline().get(IdleStateHandler.class) == null)))
+          .startConnecting();
+      assertThat(properties.get(20, TimeUnit.SECONDS)).containsExactly(true, true);
+    } finally {
+      eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+  }
+
   @AfterEach
   void closeAuditLog() throws IOException {
     if (auditLog != null) {
@@ -194,7 +217,8 @@ class FeedServerTest {
               null,
               new TlsFiles(
                   bundle.resolve("post.pem"), bundle.resolve("post.key"), bundle.resolve("ca.pem")),
-              ConnectionLimits.computeForProcess(1)),
+              ConnectionLimits.computeForProcess(1),
+              List.of()),
           new FeedServices(
               post,
               post.fanOut,

@@ -29,7 +29,8 @@ class MissedDropsTest implements StreamSink {
           new TakAuthors(),
           new TakAuthors.Client("viewer", InetAddress.getLoopbackAddress()),
           new CotEncoder("cluster"),
-          trackId -> null);
+          trackId -> null,
+          new MarkerSweep(new SentMarkers(List.of()), SentMarkers.UNFILTERED));
 
   @AfterEach
   void closePost() {

@@ -7,6 +7,7 @@ import static org.trackpicture.server.feed.CotRoundTrip.encodeUpdate;
 
 import java.net.InetAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Request;
@@ -100,6 +101,7 @@ class TakContactsTest {
         authors,
         new TakAuthors.Client(credentialId, InetAddress.getLoopbackAddress()),
         new CotEncoder("cluster"),
-        contactsById::get);
+        contactsById::get,
+        new MarkerSweep(new SentMarkers(List.of()), SentMarkers.UNFILTERED));
   }
 }

@@ -94,7 +94,8 @@ class TakServerTest {
                       bundle.resolve("post.pem"),
                       bundle.resolve("post.key"),
                       bundle.resolve("ca.pem")),
-                  ConnectionLimits.computeForProcess(1)),
+                  ConnectionLimits.computeForProcess(1),
+                  List.of()),
               new FeedServices(
                   post,
                   post.fanOut,

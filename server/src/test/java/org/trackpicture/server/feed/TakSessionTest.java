@@ -225,6 +225,7 @@ class TakSessionTest {
         authors,
         new TakAuthors.Client(credentialId, InetAddress.getLoopbackAddress()),
         new CotEncoder("cluster"),
-        trackId -> null);
+        trackId -> null,
+        new MarkerSweep(new SentMarkers(List.of()), SentMarkers.UNFILTERED));
   }
 }
