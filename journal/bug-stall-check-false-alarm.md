@@ -1,6 +1,6 @@
 # The lab reports a stall while a shard's only ingress does not count as healthy
 
-**Found by** `chaos` at full size, with seed 91002, at `b3491fec`. Open. The defect is in the lab's checker.
+**Found by** `chaos` at full size, with seed 91002, at `b3491fec`. Fixed (R56, R58). The defect was in the lab's checker.
 
 **How it showed.** `SHARD_STALLED` said that shard 70 had saved no report of a healthy post from 185.769 to 211.618 s. It is a home
 shard of the radio `swift`, and had been handed back at 184.4 s. No further epoch was decided.
@@ -26,9 +26,12 @@ posts, two radios and 600 reports a second. It paused a fast post for 12 s just 
 The longest stall at the owner was 0.7 s if the paused post was no member (seeds 1, 3 and 5), and 1.7 s if it was the relay and
 first standby (seeds 2, 4 and 6). The run's other faults and its load were not simulated.
 
-**Test.** The expected failure `HistoryCheckerTest.acceptsShardThatKeepsSavingWhileItsOnlyIngressIsUnhealthy`. Its shard saves a report
-every second, and the checker reports a stall of 26.3 s.
+**Test.** `HistoryCheckerTest.acceptsShardThatKeepsSavingWhileItsOnlyIngressIsUnhealthy`. Its shard saves a report
+every second, and the checker reported a stall of 26.3 s.
 
-**Proposed fix, not built.** End a stall when the last of the posts whose reports failed in it stops being healthy, and start another
+**Fix.** A stall ends when the last of the posts whose reports failed in it stops being healthy, and another starts
 with the next report of a healthy post. Counting the saves of unhealthy posts instead would be too lenient: it would hide an owner
 that saves only its own post's reports.
+
+The lab now also lists each stall of over 5 s that is no violation, with its reason. The stalls of 28 and 60 s that `area-jamming` once had cannot be
+explained afterwards, because their histories were not kept.

@@ -17,15 +17,18 @@ import org.trackpicture.lab.load.SensorField;
 
 /**
  * What a history shows of merged ids. A result for an alias names its primary. An alias that was
- * merged after its last report is only seen to be dropped, so any track can be its primary.
+ * merged after its last report is only seen to be dropped. With {@code auto_merge}, any track can be
+ * its primary, and otherwise only another id of its object.
  */
 final class Merges {
   private final Map<String, TrackHistory> tracksById = new HashMap<>();
   private final Map<String, List<String>> relatedIdsById = new HashMap<>();
   private final Map<String, List<Event.MergeSeen>> mergesByAlias = new HashMap<>();
   private final List<TrackHistory> unassignedAliases = new ArrayList<>();
+  private final boolean mergesByMotion;
 
   Merges(History history) {
+    mergesByMotion = history.run().lab().autoMerge();
     if (history.run().objectCount() == 0) {
       return;
     }
@@ -38,7 +41,8 @@ final class Merges {
         .forEach(object -> relateIds(object.listTrackIds()));
     for (TrackHistory track : history.tracks()) {
       tracksById.put(track.id(), track);
-      if (!mergesByAlias.containsKey(track.id())
+      if (mergesByMotion
+          && !mergesByAlias.containsKey(track.id())
           && track.updates().stream().anyMatch(ShownUpdate::dropped)) {
         unassignedAliases.add(track);
       }
@@ -47,6 +51,13 @@ final class Merges {
 
   private void relateIds(List<String> ids) {
     ids.forEach(id -> relatedIdsById.computeIfAbsent(id, unused -> new ArrayList<>()).addAll(ids));
+  }
+
+  /** The greater of two ids becomes the alias. */
+  boolean canBeAlias(String trackId) {
+    return mergesByMotion
+        || relatedIdsById.getOrDefault(trackId, List.of()).stream()
+            .anyMatch(other -> other.compareTo(trackId) < 0);
   }
 
   /** Returns the other tracks whose positions {@code trackId} can show. */

@@ -56,6 +56,15 @@ final class PostHealth {
     return true;
   }
 
+  /** Returns the start of the post's first fault after {@code millis}, or {@link Outage#NEVER}. */
+  int findNextFaultMillis(int postIndex, int millis) {
+    int nextMillis = Outage.NEVER;
+    for (Outage outage : outagesByPost.get(postIndex)) {
+      nextMillis = outage.startMillis() > millis ? Math.min(nextMillis, outage.startMillis()) : nextMillis;
+    }
+    return nextMillis;
+  }
+
   /** Returns whether the post of {@code submission} was healthy from its sending to its result. */
   boolean isAtHealthyPost(Submission submission) {
     return isHealthy(submission.postIndex(), submission.sentMillis(), submission.resultMillis());

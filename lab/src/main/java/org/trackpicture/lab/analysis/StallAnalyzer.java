@@ -2,8 +2,11 @@ package org.trackpicture.lab.analysis;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.analysis.ConsoleResult.Interval;
 import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.Limits;
@@ -20,6 +23,7 @@ final class StallAnalyzer {
 
   private final CheckContext context;
   private final ShardEpochs shard;
+  private final List<Interval> stalls = new ArrayList<>();
 
   private StallAnalyzer(CheckContext context, ShardEpochs shard) {
     this.context = context;
@@ -47,27 +51,34 @@ final class StallAnalyzer {
                 IntStream.of(Outage.NEVER))
             .sorted()
             .toArray();
-    List<Interval> stalls = new ArrayList<>();
     int reportIndex = 0;
     int previousSaveMillis = Integer.MIN_VALUE;
     int waitingUntilMillis = Integer.MIN_VALUE;
+    // Until then, the post of a waiting report is healthy, so that its saves would be counted.
+    int observedUntilMillis = Integer.MIN_VALUE;
     for (int nextSaveMillis : saveMillis) {
       int startMillis =
           waitingUntilMillis > previousSaveMillis ? previousSaveMillis : nextSaveMillis;
+      observedUntilMillis = waitingUntilMillis > previousSaveMillis ? observedUntilMillis : Integer.MIN_VALUE;
       for (;
           reportIndex < reports.size() && reports.get(reportIndex).sentMillis() <= nextSaveMillis;
           reportIndex++) {
-        startMillis = Math.min(startMillis, reports.get(reportIndex).sentMillis());
-        waitingUntilMillis = Math.max(waitingUntilMillis, getEndMillis(reports.get(reportIndex)));
+        Submission report = reports.get(reportIndex);
+        if (report.sentMillis() > observedUntilMillis) {
+          analyzer.addStall(startMillis, waitingUntilMillis);
+          startMillis = report.sentMillis();
+        }
+        startMillis = Math.min(startMillis, report.sentMillis());
+        waitingUntilMillis = Math.max(waitingUntilMillis, getEndMillis(report));
+        observedUntilMillis =
+            Math.max(
+                observedUntilMillis,
+                context.health().findNextFaultMillis(report.postIndex(), report.sentMillis()));
       }
-      int endMillis = Math.min(waitingUntilMillis, nextSaveMillis);
-      if (endMillis > startMillis) {
-        stalls.add(new Interval(startMillis, endMillis));
-        analyzer.checkStall(startMillis, endMillis);
-      }
+      analyzer.addStall(startMillis, Math.min(waitingUntilMillis, nextSaveMillis));
       previousSaveMillis = nextSaveMillis;
     }
-    return stalls;
+    return analyzer.stalls;
   }
 
   private static int getEndMillis(Submission report) {
@@ -76,40 +87,56 @@ final class StallAnalyzer {
         : report.resultMillis();
   }
 
-  private void checkStall(int startMillis, int endMillis) {
+  private void addStall(int startMillis, int endMillis) {
+    if (endMillis <= startMillis) {
+      return;
+    }
+    stalls.add(new Interval(startMillis, endMillis));
     int limitMillis = Limits.TAKEOVER_MILLIS + context.clockErrorMillis();
+    if (endMillis - startMillis <= limitMillis) {
+      return;
+    }
+    String description =
+        "shard %d saved no report of a healthy post from %d ms to %d ms"
+            .formatted(shard.getShard(), startMillis, endMillis);
+    Set<String> excuses = new LinkedHashSet<>();
     for (int fromMillis = startMillis;
         fromMillis + limitMillis < endMillis;
         fromMillis += WINDOW_STEP_MILLIS) {
-      if (mustSave(fromMillis, fromMillis + limitMillis)) {
+      String excuse = findExcuse(fromMillis, fromMillis + limitMillis);
+      if (excuse == null) {
         context
             .violations()
             .addViolation(
                 fromMillis,
                 ViolationKind.SHARD_STALLED,
-                () ->
-                    "shard "
-                        + shard.getShard()
-                        + " saved no report of a healthy post from "
-                        + startMillis
-                        + " ms to "
-                        + endMillis
-                        + " ms, although a member of its group and a quorum were healthy");
+                () -> description + ", although a member of its group and a quorum were healthy");
         return;
       }
+      excuses.add(excuse);
     }
+    context.violations().addExcusedStall(description + ": " + String.join(", then ", excuses));
   }
 
-  private boolean mustSave(int fromMillis, int toMillis) {
+  /** Returns why the shard need not save between the two times, or null if it must. */
+  private @Nullable String findExcuse(int fromMillis, int toMillis) {
     List<Event.GrantSeen> grants = shard.getPossibleGrants(fromMillis, toMillis);
-    return !grants.isEmpty()
-        && context.health().hasHealthyQuorum(fromMillis, toMillis)
-        && grants.stream()
-            .allMatch(grant -> context.health().hasHealthyMember(grant, fromMillis, toMillis))
-        && grants.stream()
+    if (grants.isEmpty()) {
+      return "no grant was known";
+    }
+    if (!context.health().hasHealthyQuorum(fromMillis, toMillis)) {
+      return "no quorum was healthy";
+    }
+    for (Event.GrantSeen grant : grants) {
+      if (!context.health().hasHealthyMember(grant, fromMillis, toMillis)) {
+        return "no member of " + context.getRun().formatMembers(grant) + " was healthy";
+      }
+    }
+    return grants.stream()
             .flatMap(grant -> grant.listMembers().stream())
             .flatMap(context.faults()::getOutages)
-            .noneMatch(
-                outage -> outage.startMillis() > fromMillis && outage.startMillis() <= toMillis);
+            .anyMatch(outage -> outage.startMillis() > fromMillis && outage.startMillis() <= toMillis)
+        ? "a member had a new fault"
+        : null;
   }
 }

@@ -131,12 +131,27 @@ final class TrackChecker {
   private void checkSequence() {
     SavedUpdate previous = null;
     for (SavedUpdate update : updatesByVersion.values()) {
-      if (update.hasKnownPosition()) {
+      if (update.isDrop() && previous != null) {
+        checkDrop(previous, update);
+      } else if (update.hasKnownPosition()) {
         if (previous != null) {
           checkStep(previous, update);
         }
         previous = update;
       }
+    }
+  }
+
+  /** The loads request no drop. A version that nobody saw can only have delayed the expiry. */
+  private void checkDrop(SavedUpdate previous, SavedUpdate drop) {
+    long ageMillis =
+        (long) drop.savedMillis() + context.clockErrorMillis() - previous.getObservedMillis();
+    if (ageMillis < context.getRun().lab().expiryMillis()
+        && !context.merges().canBeAlias(track.id())) {
+      addViolation(
+          drop.savedMillis(),
+          ViolationKind.UNEXPLAINED_DROP,
+          () -> describeUpdate(previous) + " precedes " + describeUpdate(drop));
     }
   }
 

@@ -31,6 +31,17 @@ public final class Violations {
   private final Map<ViolationKind, Long> counts = new EnumMap<>(ViolationKind.class);
   private final Map<ViolationKind, List<Example>> examples = new EnumMap<>(ViolationKind.class);
 
+  private final List<String> excusedStalls = new ArrayList<>();
+
+  /** Records a stall of over 5 s that is no violation, with the reason. */
+  synchronized void addExcusedStall(String description) {
+    excusedStalls.add(description);
+  }
+
+  public synchronized List<String> getExcusedStalls() {
+    return excusedStalls.stream().sorted().toList();
+  }
+
   void addViolation(int atMillis, ViolationKind kind, Supplier<String> detail) {
     addViolation(atMillis, kind, 1, detail);
   }

@@ -68,7 +68,9 @@ public enum ViolationKind {
   /** A report of a synthetic load is refused as implausible. */
   PLAUSIBLE_REPORT_REFUSED(5),
   /** A running post breaks the connection, or gives no result within 5 s. */
-  MISSING_RESULT(5);
+  MISSING_RESULT(5),
+  /** A track is dropped before its expiry, and no merge can have made it an alias. */
+  UNEXPLAINED_DROP(1);
 
   public final int promiseNumber;
 

@@ -82,6 +82,10 @@ final class HtmlReport {
             "Violations",
             List.of("Earliest examples"),
             analysis.violations().getExamples().stream().map(List::of).toList())
+        + Html.formatTable(
+            "Stalls of over 5 s that are no violation",
+            List.of("Stall and reason"),
+            analysis.violations().getExcusedStalls().stream().map(List::of).toList())
         + formatFigures("Targets", key -> !result.describeTarget(key).isEmpty())
         + "<h2>Plots</h2><p>Dashed lines mark faults. The warm-up is included.</p><div class=\"plots\">\n"
         + formatPlots()

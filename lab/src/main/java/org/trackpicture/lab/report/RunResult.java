@@ -109,6 +109,9 @@ public final class RunResult {
         .filter(RoleMove::steady)
         .limit(10)
         .forEach(move -> text.append("role move without a fault at ").append(move).append('\n'));
+    analysis.violations().getExcusedStalls().stream()
+        .limit(10)
+        .forEach(stall -> text.append("excused stall: ").append(stall).append('\n'));
     analysis
         .violations()
         .getExamples()

@@ -411,7 +411,6 @@ class HistoryCheckerTest {
 
   /** Only osprey submits. It does not count as healthy from the cut until 10 s after its end. */
   @Test
-  @ExpectedFailure(bug = "stall-check-false-alarm", message = "from 10000 ms to 36300 ms")
   void acceptsShardThatKeepsSavingWhileItsOnlyIngressIsUnhealthy() throws IOException {
     history.submitUpdate(new Update(0, 10_000), Outcome.REFUSED, 10_000);
     history.addFault(10_990, "cut merlin osprey --one-way");
@@ -420,6 +419,34 @@ class HistoryCheckerTest {
       history.saveAndShow(new Update(version, 9000 + 1000 * version));
     }
     assertViolations();
+  }
+
+  @Test
+  void findsStallOfAHealthyIngressWhileAnotherPostHasAFault() throws IOException {
+    history.addFault(10_990, "cut merlin falcon --one-way");
+    addStall(9000);
+    assertViolations(ViolationKind.SHARD_STALLED);
+  }
+
+  @Test
+  void namesWhyAStallIsNoViolation() throws IOException {
+    for (String name : List.of("merlin", "harrier", "falcon")) {
+      history.addFault(9000, "flap " + name + " 1000");
+    }
+    addStall(9000);
+    assertThat(assertViolations().violations().getExcusedStalls())
+        .containsExactly(
+            "shard 0 saved no report of a healthy post from 10000 ms to 19000 ms: no quorum was healthy");
+  }
+
+  @Test
+  void findsDropBeforeTheExpiry() throws IOException {
+    Update update = new Update(1, 2000).withTrack("dropped");
+    history.saveAndShow(update);
+    Update drop = new Update(2, 2000).withTrack("dropped");
+    history.ospreyConsole.showDrop(drop, 2000 + HistoryFixture.EXPIRY_MILLIS - 50);
+    history.merlinConsole.showDrop(drop, 3000);
+    assertViolations(ViolationKind.UNEXPLAINED_DROP);
   }
 
   @Test

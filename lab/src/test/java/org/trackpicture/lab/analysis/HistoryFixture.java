@@ -34,6 +34,7 @@ final class HistoryFixture {
   static final int OSPREY = 1;
   static final int MERLIN = 2;
   static final int END_MILLIS = 200_000;
+  static final int EXPIRY_MILLIS = 500;
   private static final LabSpec LAB = createLab();
   private static final ConsoleFilter NORTHERN_FILTER =
       new ConsoleFilter(-180_000, 60_000, 180_000, 90_000, -1);
@@ -323,6 +324,6 @@ final class HistoryFixture {
                         index == OSPREY ? new LinkProfile(256, 25, 0) : null,
                         ""))
             .toList();
-    return new LabSpec(posts, false, Precision.STANDARD, 1_800_000, 2, false, false);
+    return new LabSpec(posts, false, Precision.STANDARD, EXPIRY_MILLIS, 2, false, false);
   }
 }
