@@ -14,3 +14,6 @@ is not there. Such work can be repeated, so it takes what is free and asks again
 
 The shares are estimates of live bytes, not measurements at run time. The copies of a shard during a transfer, the history's encoders and the codecs' tables are covered only by the
 other half of each track's 2 KiB.
+
+`FullHeapIT` fills a heap of 256 MiB with tracks of three sources, adds history reads and searches, and kills and restarts a post. In one run, the survivors then held 184 MB of live objects.
+It has no cut-off post, so it does not fill the contacts.

@@ -44,24 +44,34 @@ final class MixedRequests {
     String role = selectValue(List.of("operator", "sensor"));
     long timeMillis = System.currentTimeMillis() - random.nextInt(2_000);
     String position =
-        "\"observed_at\":%d,\"lat\":%s,\"lon\":18".formatted(timeMillis, 50 + random.nextDouble(0.01));
+        "\"observed_at\":%d,\"lat\":%s,\"lon\":18"
+            .formatted(timeMillis, 50 + random.nextDouble(0.01));
     String withdrawal = "{\"withdrawn_at\":" + timeMillis;
     List<String> request =
         switch (random.nextInt(20)) {
           case 0 -> List.of("operator", "DELETE", "/v1/tracks/" + id, "");
-          case 1 -> List.of("operator", "PATCH", "/v1/tracks/" + id, "{\"affiliation\":\"hostile\"}");
+          case 1 ->
+              List.of("operator", "PATCH", "/v1/tracks/" + id, "{\"affiliation\":\"hostile\"}");
           case 2 -> List.of("operator", "PATCH", "/v1/tracks/" + id, "{\"affiliation\":null}");
-          case 3, 4 -> List.of("operator", "PUT", "/v1/merges/" + id, "{\"with\":\"" + selectId() + "\"}");
+          case 3, 4 ->
+              List.of("operator", "PUT", "/v1/merges/" + id, "{\"with\":\"" + selectId() + "\"}");
           case 5, 6 -> List.of("operator", "DELETE", "/v1/merges/" + id, "");
           case 7 -> List.of("operator", "PUT", "/v1/outbox/" + id, "{" + position + "}");
           case 8 -> List.of(role, "PUT", "/v1/withdrawals/" + id, withdrawal + "}");
-          case 9 -> List.of("operator", "PUT", "/v1/withdrawals/" + id, withdrawal + ",\"drop\":true}");
+          case 9 ->
+              List.of("operator", "PUT", "/v1/withdrawals/" + id, withdrawal + ",\"drop\":true}");
           case 10, 11 ->
               List.of(
-                  role, "PUT", "/v1/withdrawals/" + id, withdrawal + ",\"cancel\":\"" + selectValue(KINDS) + "\"}");
+                  role,
+                  "PUT",
+                  "/v1/withdrawals/" + id,
+                  withdrawal + ",\"cancel\":\"" + selectValue(KINDS) + "\"}");
           default ->
               List.of(
-                  role, "POST", "/v1/reports", "{\"track_id\":\"" + id + "\"," + position + selectValue(REPORT_MEMBERS) + "}");
+                  role,
+                  "POST",
+                  "/v1/reports",
+                  "{\"track_id\":\"" + id + "\"," + position + selectValue(REPORT_MEMBERS) + "}");
         };
     try {
       String postName = selectValue(postNames);

@@ -39,12 +39,26 @@ final class ReleaseCluster {
   private final Path directory;
   private final String clusterName;
 
-  /** Builds {@code commit} from the repository's history, and keeps it in {@code target}. */
+  /** Takes the installed archive as the release. */
+  ReleaseCluster(InstalledArchive archive, Path directory, String clusterName) {
+    this(archive, directory, clusterName, directory.resolve(THIS_BUILD));
+  }
+
   ReleaseCluster(InstalledArchive archive, Path directory, String clusterName, String commit)
       throws Exception {
+    this(archive, directory, clusterName, buildRelease(archive, commit));
+  }
+
+  private ReleaseCluster(
+      InstalledArchive archive, Path directory, String clusterName, Path launcher) {
     this.archive = archive;
     this.directory = directory;
     this.clusterName = clusterName;
+    release = launcher.toString();
+  }
+
+  /** Builds {@code commit} from the repository's history, and keeps it in {@code target}. */
+  private static Path buildRelease(InstalledArchive archive, String commit) throws Exception {
     String repository = Path.of("..").toRealPath().toString();
     Path target = Path.of("target/releases", commit).toAbsolutePath();
     Process lookup =
@@ -60,7 +74,7 @@ final class ReleaseCluster {
               List.of("bash", "-c", script, repository, commit, target.toString()));
       assertThat(build.waitFor()).as(archive.readOutput(build)).isZero();
     }
-    release = target.resolve("bin/trackpicture").toString();
+    return target.resolve("bin/trackpicture");
   }
 
   /** Runs the release's {@code init} and starts its posts. */

@@ -5,17 +5,10 @@ import static org.trackpicture.cli.InstalledCluster.createWait;
 import static org.trackpicture.cli.InstalledCluster.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.lab.cluster.ClusterProbe;
 
 /**
- * Upgrades a loaded cluster of each release whose upgrade stops all posts. One
- * post is off meanwhile, one is killed during its migration, and all when the id is decided.
+ * Upgrades a loaded cluster of each release whose upgrade stops all posts. One post is off
+ * meanwhile, one is killed during its migration, and all when the id is decided.
  */
 class ReleaseUpgradeIT {
   private static final List<String> POST_NAMES =
@@ -85,7 +78,11 @@ class ReleaseUpgradeIT {
       restartPosts(List.of("osprey"));
       createWait()
           .pollInterval(Duration.ofMillis(2))
-          .until(() -> archive.readOutput(cluster.processesByName.get("kestrel")).contains(", history "));
+          .until(
+              () ->
+                  archive
+                      .readOutput(cluster.processesByName.get("kestrel"))
+                      .contains(", history "));
       restartPosts(UPGRADED_NAMES);
 
       for (String name : UPGRADED_NAMES) {

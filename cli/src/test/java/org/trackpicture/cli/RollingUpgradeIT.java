@@ -67,7 +67,8 @@ class RollingUpgradeIT {
 
       stopPost("osprey");
       cluster.startPosts(cluster.release, List.of("osprey"));
-      InstalledArchive.Outcome refusal = archive.awaitOutcome(cluster.processesByName.get("osprey"));
+      InstalledArchive.Outcome refusal =
+          archive.awaitOutcome(cluster.processesByName.get("osprey"));
       assertThat(refusal.exitStatus()).as(refusal.output()).isEqualTo(2);
       cluster.startPosts(THIS_BUILD, List.of("osprey"));
       changeAndCheckTracks("osprey");
@@ -114,7 +115,8 @@ class RollingUpgradeIT {
     peerNames.remove(name);
     assertNoDigestMismatch(name);
     cluster.signalPosts("STOP", peerNames);
-    waitUntil(() -> assertThat(cluster.getStatus(name).path("state").asText()).isEqualTo("cut_off"));
+    waitUntil(
+        () -> assertThat(cluster.getStatus(name).path("state").asText()).isEqualTo("cut_off"));
     String id = "entry" + stepCount;
     cluster.sendRequest(name, "PUT", "/v1/outbox/" + id, "{" + createValues("b-a-o-tbl"));
     expectedTracks.put(id, "unknown emergency []");
@@ -221,6 +223,7 @@ class RollingUpgradeIT {
     assertThat(cluster.readMetrics(name))
         .as("metrics of %s", name)
         .contains("trackpicture_picture_digest_mismatches")
-        .doesNotContainPattern("(?m)^trackpicture_(malformed_messages|picture_digest_mismatches)\\S* [1-9]");
+        .doesNotContainPattern(
+            "(?m)^trackpicture_(malformed_messages|picture_digest_mismatches)\\S* [1-9]");
   }
 }

@@ -17,8 +17,8 @@ import org.trackpicture.lab.load.SensorField;
 
 /**
  * What a history shows of merged ids. A result for an alias names its primary. An alias that was
- * merged after its last report is only seen to be dropped. With {@code auto_merge}, any track can be
- * its primary, and otherwise only another id of its object.
+ * merged after its last report is only seen to be dropped. With {@code auto_merge}, any track can
+ * be its primary, and otherwise only another id of its object.
  */
 final class Merges {
   private final Map<String, TrackHistory> tracksById = new HashMap<>();

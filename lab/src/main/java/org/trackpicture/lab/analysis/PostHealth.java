@@ -60,7 +60,8 @@ final class PostHealth {
   int findNextFaultMillis(int postIndex, int millis) {
     int nextMillis = Outage.NEVER;
     for (Outage outage : outagesByPost.get(postIndex)) {
-      nextMillis = outage.startMillis() > millis ? Math.min(nextMillis, outage.startMillis()) : nextMillis;
+      nextMillis =
+          outage.startMillis() > millis ? Math.min(nextMillis, outage.startMillis()) : nextMillis;
     }
     return nextMillis;
   }

@@ -59,7 +59,8 @@ final class StallAnalyzer {
     for (int nextSaveMillis : saveMillis) {
       int startMillis =
           waitingUntilMillis > previousSaveMillis ? previousSaveMillis : nextSaveMillis;
-      observedUntilMillis = waitingUntilMillis > previousSaveMillis ? observedUntilMillis : Integer.MIN_VALUE;
+      observedUntilMillis =
+          waitingUntilMillis > previousSaveMillis ? observedUntilMillis : Integer.MIN_VALUE;
       for (;
           reportIndex < reports.size() && reports.get(reportIndex).sentMillis() <= nextSaveMillis;
           reportIndex++) {
@@ -135,7 +136,8 @@ final class StallAnalyzer {
     return grants.stream()
             .flatMap(grant -> grant.listMembers().stream())
             .flatMap(context.faults()::getOutages)
-            .anyMatch(outage -> outage.startMillis() > fromMillis && outage.startMillis() <= toMillis)
+            .anyMatch(
+                outage -> outage.startMillis() > fromMillis && outage.startMillis() <= toMillis)
         ? "a member had a new fault"
         : null;
   }

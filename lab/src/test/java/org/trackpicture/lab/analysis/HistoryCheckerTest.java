@@ -27,7 +27,6 @@ import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.Outcome;
 import org.trackpicture.lab.history.ViolationKind;
 import org.trackpicture.lab.scenario.Figure;
-import org.trackpicture.testing.ExpectedFailure;
 
 /**
  * Each test seeds one violation into a correct history, or shows that a similar legal history

@@ -1,0 +1,141 @@
+package org.trackpicture.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.cli.InstalledCluster.createWait;
+import static org.trackpicture.cli.InstalledCluster.waitUntil;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Posts with a heap of 256 MiB get every kind of load that takes memory, at the same time. */
+class FullHeapIT {
+  private static final List<String> POST_NAMES = List.of("kestrel", "osprey", "merlin");
+  private static final List<String> ROLES = List.of("sensor", "operator", "admin");
+  private static final int BATCH_SIZE = 2_000;
+
+  private final AtomicInteger batchCount = new AtomicInteger();
+  private final AtomicInteger fullCount = new AtomicInteger();
+  private ReleaseCluster cluster;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void noPostEndsWhileAnotherIsKilledAndRestartedAtEveryLimit() throws Exception {
+    ScheduledExecutorService executor = Executors.newScheduledThreadPool(12);
+    try (InstalledArchive archive = new InstalledArchive(directory)) {
+      Files.writeString(
+          directory.resolve("lib/post-jvm.options"), "\n-Xmx256m\n", StandardOpenOption.APPEND);
+      cluster = new ReleaseCluster(archive, directory, "brigade");
+      cluster.startRelease(POST_NAMES, List.of());
+      cluster.runRelease("admin bootstrap");
+      cluster.waitUntilReady(POST_NAMES);
+      for (String name : POST_NAMES) {
+        repeatTask(executor, 10, () -> submitBatch(name));
+      }
+      createWait()
+          .atMost(Duration.ofMinutes(3))
+          .failFast(() -> assertRunning(archive, POST_NAMES))
+          .until(() -> fullCount.get() >= 30);
+      for (String name : POST_NAMES) {
+        for (String path : List.of("/v1/duplicates", "/v1/history?id_prefix=none")) {
+          repeatTask(executor, 1_000, () -> cluster.sendRequest(name, "GET", path, ""));
+        }
+        repeatTask(
+            executor,
+            1_000,
+            () ->
+                cluster.sendRequest(
+                    name, "GET", "/v1/tracks?id_prefix=none&at=" + System.currentTimeMillis(), ""));
+      }
+
+      cluster.killPosts(List.of("merlin"));
+      cluster.waitUntilReady(POST_NAMES.subList(0, 2));
+      cluster.startPosts(ReleaseCluster.THIS_BUILD, List.of("merlin"));
+      createWait()
+          .atMost(Duration.ofMinutes(3))
+          .failFast(() -> assertRunning(archive, POST_NAMES))
+          .until(
+              () ->
+                  cluster
+                      .getStatus("kestrel")
+                      .path("shards")
+                      .valueStream()
+                      .allMatch(shard -> shard.path("standbys").size() == 2));
+
+      String emergency = formatReport("beacon", ",\"cot_type\":\"b-a-o-tbl\"");
+      waitUntil(
+          () ->
+              assertThat(cluster.sendRequest("merlin", "POST", "/v1/reports", emergency))
+                  .allMatch(result -> result.path("status").asText().matches("saved|superseded")));
+      assertRunning(archive, POST_NAMES);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private interface Task {
+    Object run() throws IOException;
+  }
+
+  private static void repeatTask(ScheduledExecutorService executor, long delayMillis, Task task) {
+    Runnable attempt =
+        () -> {
+          try {
+            task.run();
+          } catch (IOException refusedOrStopped) {
+            // A refusal is the expected answer at a limit.
+          }
+        };
+    var unused = executor.scheduleWithFixedDelay(attempt, 0, delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Each block of crowded tracks gets three sources, and every fifth block has long texts. */
+  private List<JsonNode> submitBatch(String name) throws IOException {
+    int batch = batchCount.getAndIncrement();
+    int block = batch / ROLES.size();
+    String members =
+        ",\"cot_type\":\"a-f-G\",\"team\":\"Cyan\",\"label\":\""
+            + "L".repeat(block % 5 == 0 ? 120 : 8);
+    String body =
+        IntStream.range(block * BATCH_SIZE, (block + 1) * BATCH_SIZE)
+            .mapToObj(index -> formatReport("t" + index, members + index % 1_000 + "\""))
+            .collect(Collectors.joining("\n"));
+    List<JsonNode> results =
+        cluster.sendRequest(
+            ROLES.get((batch + block) % ROLES.size()), name, "POST", "/v1/reports", body);
+    if (results.stream()
+        .anyMatch(
+            result ->
+                result.path("detail").asText().matches(".*(smallest heap|remaining capacity).*"))) {
+      fullCount.incrementAndGet();
+    }
+    return results;
+  }
+
+  private static String formatReport(String id, String members) {
+    return "{\"track_id\":\"%s\",\"observed_at\":%d,\"lat\":54,\"lon\":18%s}"
+        .formatted(id, System.currentTimeMillis(), members);
+  }
+
+  private void assertRunning(InstalledArchive archive, List<String> names) throws IOException {
+    for (String name : names) {
+      Process process = cluster.processesByName.get(name);
+      assertThat(process.isAlive()).as("%s after: %s", name, archive.readOutput(process)).isTrue();
+    }
+  }
+}
