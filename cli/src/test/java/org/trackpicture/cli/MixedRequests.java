@@ -3,6 +3,7 @@ package org.trackpicture.cli;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Random requests of every kind for a few ids. They reach the rules in which two builds can derive
@@ -27,7 +28,7 @@ final class MixedRequests {
   private final SplittableRandom random = new SplittableRandom(1);
   private final ReleaseCluster cluster;
   private final List<String> postNames;
-  private volatile int savedCount;
+  private final AtomicInteger savedCount = new AtomicInteger();
 
   MixedRequests(ReleaseCluster cluster, List<String> postNames) {
     this.cluster = cluster;
@@ -35,7 +36,7 @@ final class MixedRequests {
   }
 
   int getSavedCount() {
-    return savedCount;
+    return savedCount.get();
   }
 
   /** One thread calls it. */
@@ -80,7 +81,7 @@ final class MixedRequests {
               .sendRequest(request.get(0), postName, request.get(1), request.get(2), request.get(3))
               .stream()
               .anyMatch(result -> result.path("status").asText().equals("saved"));
-      savedCount = savedCount + (isSaved ? 1 : 0);
+      savedCount.addAndGet(isSaved ? 1 : 0);
     } catch (IOException refusedOrStopped) {
       // Many of these requests are invalid for their track, and one post is usually down.
     }
