@@ -2,9 +2,9 @@ package org.trackpicture.core.facts;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.facts.PositionRules.Outcome;
 import org.trackpicture.core.facts.PositionRules.Verdict;
 import org.trackpicture.core.track.Alert;
@@ -28,6 +28,9 @@ final class Admission {
   final RequestLimits limits;
   final PositionRules positionRules;
   final Echoes echoes;
+  final IdPositions idPositions;
+  private final Removals removals;
+  private final PendingBatch batch;
   private final ClusterSettings settings;
   private final Precision precision;
 
@@ -37,6 +40,14 @@ final class Admission {
     limits = new RequestLimits(settings, batch);
     positionRules = new PositionRules(settings, batch, history);
     echoes = new Echoes(precision, history);
+    idPositions = new IdPositions(settings);
+    removals = new Removals(settings);
+    this.batch = batch;
+  }
+
+  /** Returns whether the shard's facts must have the form of {@link LegacyRules}. */
+  boolean isLegacy() {
+    return batch.clusterVersion < ClusterVersions.V8;
   }
 
   /** Returns the report that carries the position of {@code request}, or null if it has none. */
@@ -97,11 +108,12 @@ final class Admission {
 
   /** Returns null if {@code request} adds nothing to {@code heldFacts}. */
   @Nullable Admitted admitRequest(
-      Request request,
+      Request submitted,
       @Nullable TrackState held,
       TrackFacts heldFacts,
       Verdict verdict,
       long nowMillis) {
+    Request request = SharedDecisions.resolveAlias(submitted, heldFacts);
     if (held != null && isDiscarded(request, held, heldFacts, verdict)) {
       return null;
     }
@@ -111,6 +123,9 @@ final class Admission {
             : request;
     TrackFacts stated =
         RequestFacts.createFacts(rounded, settings).withPosition(verdict.position());
+    if (isLegacy()) {
+      stated = LegacyRules.convertFacts(stated);
+    }
     if (held == null) {
       return new Admitted(stated, false);
     }
@@ -122,19 +137,22 @@ final class Admission {
           stated.withEvents(
               RequestFacts.createDropEvents(
                   held.attributes().alerts().stream().map(Alert::kind).toList(),
+                  Scope.OWN,
                   stated.getLastRemovalMillis()));
     }
     if (request instanceof Request.Drop || request instanceof Request.Withdrawal) {
-      TrackFacts removal = extendRemoval(stated, heldFacts);
-      if (reversesAmendment(removal, stated.getLastRemovalMillis(), held, heldFacts)) {
-        List<Drop> confirmed = heldFacts.confirmDrops(heldFacts::isInForce).drops();
-        removal = removal.deferDrops(drop -> true).joinFacts(TrackFacts.NONE.withDrops(confirmed));
-      }
-      return new Admitted(removal, false);
+      TrackFacts removal = removals.admitRemoval(request, stated, held, heldFacts);
+      return removal == null ? null : new Admitted(removal, false);
+    }
+    if (request instanceof Request.Amendment) {
+      return new Admitted(
+          SharedDecisions.shareRequest(
+              stated, Scope.getAliasId(MergeRules.getSource(request)), heldFacts),
+          false);
     }
     boolean isReturn = false;
     if (held.dropped() || verdict.outcome() == Outcome.STARTS_TRACK) {
-      TrackFacts ending = endEarlierTrack(stated, held, heldFacts, verdict, nowMillis);
+      TrackFacts ending = endEarlierTrack(request, stated, held, heldFacts, verdict, nowMillis);
       isReturn = held.dropped() && isReturn(held, heldFacts, stated.joinFacts(ending));
       if (isReturn || !held.dropped()) {
         stated = stated.joinFacts(ending);
@@ -215,59 +233,25 @@ final class Admission {
     return !held.dropped() && !held.attributes().isWithdrawn();
   }
 
-  private boolean reversesAmendment(
-      TrackFacts removal, long timeMillis, TrackState held, TrackFacts heldFacts) {
-    return !removal.drops().isEmpty()
-        && !held.dropped()
-        && timeMillis < held.attributes().decisions().getLastAmendment().decidedAtMillis()
-        && !TrackView.computeView(heldFacts.joinFacts(removal), settings).isLive();
-  }
-
-  /**
-   * A drop or a stale mark also covers the reports that another clock dates up to 5 s after it. Its
-   * repetition does not.
-   */
-  private TrackFacts extendRemoval(TrackFacts stated, TrackFacts heldFacts) {
-    long timeMillis = stated.getLastRemovalMillis();
-    Event event =
-        stated.drops().stream().anyMatch(Drop::isByOperator) ? null : stated.events().get(0);
-    boolean isRepeated =
-        event != null
-            ? heldFacts.containsEvent(event.key())
-            : heldFacts.drops().stream()
-                .anyMatch(
-                    drop -> drop.isByOperator() && drop.origin().decidedAtMillis() >= timeMillis);
-    long ownReportMillis =
-        Math.max(
-            heldFacts.getLastReportMillis(TrackFacts.MANUAL_ENTRY),
-            event == null || event.sources().get(0).isEmpty()
-                ? 0
-                : heldFacts.getLastReportMillis(event.sources().get(0)));
-    long reportMillis = heldFacts.getLastReportMillis();
-    if (isRepeated
-        || ownReportMillis > timeMillis
-        || reportMillis <= timeMillis
-        || precision.toTime(reportMillis)
-            > precision.toTime(timeMillis + ClusterSettings.MAX_FUTURE_MILLIS)) {
-      return stated;
-    }
-    UnaryOperator<Drop> extendDrop =
-        drop -> new Drop(drop.scope(), drop.isByOperator(), reportMillis, drop.origin());
-    return stated
-        .withDrops(stated.drops().stream().map(extendDrop).toList())
-        .mapEvents(removal -> removal.withUntil(reportMillis, false));
-  }
-
   /**
    * An id that returns after its expiry has no earlier claim or alert. At an implausible position,
    * or as a declared new track, it is another object, to which no amendment applies either.
    */
   private TrackFacts endEarlierTrack(
-      TrackFacts stated, TrackState held, TrackFacts heldFacts, Verdict verdict, long nowMillis) {
+      Request request,
+      TrackFacts stated,
+      TrackState held,
+      TrackFacts heldFacts,
+      Verdict verdict,
+      long nowMillis) {
     Position position = verdict.position();
     boolean startsTrack = verdict.outcome() == Outcome.STARTS_TRACK;
+    // The tombstone of an alias has its position from before the merge, until it is separated.
+    if (!startsTrack && MergedFacts.isSeparating(heldFacts)) {
+      return TrackFacts.NONE;
+    }
     TrackFacts ending = TrackFacts.NONE;
-    if (held.isExpired() || startsTrack) {
+    if (held.isExpired()) {
       long droppedAtMillis = heldFacts.getLastActiveMillis();
       if (stated.getLastReportMillis() != 0) {
         droppedAtMillis = Math.min(droppedAtMillis, stated.getLastReportMillis() - 1);
@@ -288,15 +272,32 @@ final class Admission {
     if (!isOtherObject) {
       return ending;
     }
+    Request.Report report = findReport(request, nowMillis);
+    long startMillis = report == null ? 0 : precision.toMillis(report.observation().time());
+    // What has followed an overtaken first report concerns the new object.
+    boolean isOvertaken = startsTrack && position == null;
     long clearedAtMillis =
         Math.max(
-            held.attributes().decisions().getLastAmendment().decidedAtMillis() + 1,
-            position == null
+            isOvertaken
                 ? 0
-                : Math.min(nowMillis, precision.toMillis(position.observation().time())));
+                : held.attributes().decisions().getLastAmendment().decidedAtMillis() + 1,
+            Math.min(nowMillis, startMillis));
+    String client =
+        request instanceof Request.Report declared
+                && startsTrack
+                && declared.quality().startsTrack()
+                && !declared.receipt().isFromFeed()
+            ? declared.source()
+            : null;
+    TrackFacts reused =
+        IdReuse.reuseOwnId(
+            heldFacts, client, nowMillis, isOvertaken ? startMillis : Long.MAX_VALUE);
     return ending
-        .withAmendments(Amendments.fromDecisions(Decisions.createCleared(clearedAtMillis)))
-        .joinFacts(MergeRules.endAllMerges(heldFacts));
+        .joinFacts(reused.withPosition(null))
+        .joinFacts(startsTrack ? IdReuse.createEnding(client, startMillis - 1) : TrackFacts.NONE)
+        .joinFacts(
+            TrackFacts.NONE.withAmendments(
+                Amendments.fromDecisions(Decisions.createCleared(clearedAtMillis))));
   }
 
   /** A name that a feed has cached from before a drop names the returning track too. */

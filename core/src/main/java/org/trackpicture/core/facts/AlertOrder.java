@@ -52,6 +52,11 @@ final class AlertOrder {
         || facts.drops().stream().noneMatch(Drop::isDeferred)) {
       return false;
     }
+    if (event.getReach() == Event.Reach.SHOWN_ALERT) {
+      return facts.drops().stream()
+          .anyMatch(
+              drop -> !facts.isInForce(drop) && drop.droppedAtMillis() == event.untilMillis());
+    }
     // Two drops that also cover a later report end at one time, and differ only in their own times.
     long timeMillis = Math.min(event.getStatedAtMillis(), event.untilMillis());
     List<Drop> possibleDrops =
@@ -63,9 +68,14 @@ final class AlertOrder {
         || (!possibleDrops.isEmpty() && possibleDrops.stream().noneMatch(facts::isInForce));
   }
 
-  /** A removal that names no kind covers those that its sources had raised, or else all. */
+  /** See {@link Event.Reach}. */
   private int findCoveredKinds(Event removal) {
-    if (removal.key().kind() != null || removal.key().type() == Event.Type.DROP) {
+    if (removal.getReach() == Event.Reach.NO_ALERTS) {
+      return 0;
+    }
+    if (removal.key().kind() != null
+        || removal.key().type() == Event.Type.DROP
+        || removal.getReach() != Event.Reach.LEGACY) {
       return removal.key().kind() == null ? ALL_KINDS : getKindBit(removal);
     }
     int mask = 0;
@@ -105,6 +115,11 @@ final class AlertOrder {
     return List.copyOf(shownAlerts);
   }
 
+  /** Returns each alert that has not ended, even if a newer one of its kind hides it. */
+  List<Event> getLiveAlerts() {
+    return alerts.stream().filter(alert -> computeState(alert) != State.ENDED).toList();
+  }
+
   private Alert createAlert(
       AlertKind kind, Event event, long validUntilMillis, boolean isUncertain) {
     boolean isLatestReport = facts.getLastReportMillis() < event.getStatedAtMillis();
@@ -128,15 +143,29 @@ final class AlertOrder {
       if (alert.untilMillis() >= staleMark.untilMillis()
           && findOperatorDrops(alert)
               .noneMatch(drop -> drop.untilMillis() < staleMark.untilMillis())
-          && removals.stream()
-              .filter(removal -> compareCovered(alert, removal) == State.ENDED)
+          && Stream.concat(
+                  findOperatorDrops(alert).filter(drop -> isPartOf(drop, staleMark)),
+                  removals.stream()
+                      .filter(removal -> compareCovered(alert, removal) == State.ENDED)
+                      .map(Removal::event))
               .findFirst()
-              .filter(removal -> removal.event().equals(staleMark))
+              .filter(removal -> isPartOf(removal, staleMark))
               .isPresent()) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns whether the request of {@code staleMark} has caused {@code removal}. */
+  private static boolean isPartOf(Event removal, Event staleMark) {
+    return switch (removal.getReach()) {
+      case SHOWN_ALERT -> removal.untilMillis() == staleMark.untilMillis();
+      case NAMED_OR_OWN_ALERTS ->
+          removal.getStatedAtMillis() == staleMark.getStatedAtMillis()
+              && staleMark.sharesSourceWith(removal);
+      default -> removal.equals(staleMark);
+    };
   }
 
   private State computeState(Event alert) {
@@ -160,39 +189,67 @@ final class AlertOrder {
         : state;
   }
 
-  /**
-   * An operator's drop ends an alert of a kind that it lists, if that was last received before it.
-   */
+  /** An operator's drop ends an alert that it lists, if that was last received before it. */
   private Stream<Event> findOperatorDrops(Event alert) {
-    Scope scope = alert.key().scope();
-    long mergedAtMillis = MergedFacts.getMergedAtMillis(facts, scope.trackId());
     return facts.events().stream()
         .filter(drop -> drop.key().type() == Event.Type.OPERATOR_DROP && !isDeferred(drop))
         .filter(drop -> drop.key().kind() == alert.key().kind())
-        .filter(
-            drop ->
-                drop.key().scope().equals(scope)
-                    || (drop.key().scope().equals(Scope.OWN)
-                        && drop.getStatedAtMillis() >= mergedAtMillis))
-        .filter(drop -> alert.receipts().getLastMillis() <= drop.getStatedAtMillis());
+        .filter(drop -> alert.receipts().getLastMillis() <= drop.getStatedAtMillis())
+        .filter(drop -> listsAlert(drop, alert));
+  }
+
+  private boolean listsAlert(Event drop, Event alert) {
+    Scope scope = alert.key().scope();
+    Scope dropScope = drop.key().scope();
+    if (drop.getReach() == Event.Reach.LEGACY) {
+      return dropScope.equals(scope) || (dropScope.equals(Scope.OWN) && coversId(drop, scope));
+    }
+    return (dropScope.equals(scope) || (!dropScope.isFederated() && coversId(drop, scope)))
+        && alert.sharesSourceWith(drop)
+        && alert.getStatedAtMillis() <= drop.getShownAlertMillis()
+        && !followsShownAlert(alert, drop);
+  }
+
+  /** After a device's clock has stepped back, its new alert states an earlier time than its old. */
+  private boolean followsShownAlert(Event alert, Event drop) {
+    return alert.receipts().lastFeedMillis() != 0
+        && alert.getStatedAtMillis() < drop.getShownAlertMillis()
+        && alerts.stream()
+            .filter(shown -> shown.getStatedAtMillis() == drop.getShownAlertMillis())
+            .anyMatch(
+                shown ->
+                    shown.receipts().firstMillis() + COPY_SPREAD_MILLIS
+                        < alert.receipts().firstMillis());
+  }
+
+  /** A client removes the alert of an alias under the id that it sees. */
+  private boolean coversId(Event removal, Scope scope) {
+    String trackId = removal.key().scope().trackId();
+    return trackId.equals(scope.trackId())
+        || (trackId.isEmpty()
+            && removal.getDecidedAtMillis()
+                >= MergedFacts.getMergedAtMillis(facts, scope.trackId()));
   }
 
   private State compareCovered(Event alert, Removal removal) {
     return (removal.kindMask() & getKindBit(alert)) != 0
             && coversScope(removal.event(), alert.key().scope())
+            && (removal.event().key().kind() != null
+                || removal.event().getReach() == Event.Reach.LEGACY
+                || alert.sharesSourceWith(removal.event()))
         ? compareEvents(alert, removal.event())
         : State.ACTIVE;
   }
 
-  /** A client cancels the alert of an alias under the id that it sees, in any cluster. */
+  /** A cancellation that names its kind covers the alerts of every cluster. */
   private boolean coversScope(Event removal, Scope scope) {
     Event.Key key = removal.key();
     return key.scope().equals(scope)
-        || (key.kind() != null && !key.scope().cluster().equals(scope.cluster()))
-        || (key.type() != Event.Type.DROP
-            && key.scope().equals(new Scope(scope.cluster(), ""))
-            && removal.receipts().firstMillis()
-                >= MergedFacts.getMergedAtMillis(facts, scope.trackId()));
+        || (key.scope().cluster().equals(scope.cluster())
+            ? key.type() != Event.Type.DROP && coversId(removal, scope)
+            : key.kind() != null
+                && MergeTree.getConnectedAtMillis(facts, key.scope().trackId(), scope.trackId())
+                    <= removal.getDecidedAtMillis());
   }
 
   /** Returns the facts, with each alert that has ended marked as expired. */

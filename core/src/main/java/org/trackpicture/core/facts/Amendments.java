@@ -11,8 +11,12 @@ public record Amendments(Scope scope, Decisions decisions) {
 
   /** Returns the facts that imply the amendments of {@code decisions}. */
   public static List<Amendments> fromDecisions(Decisions decisions) {
+    return fromDecisions(Scope.OWN, decisions);
+  }
+
+  static List<Amendments> fromDecisions(Scope scope, Decisions decisions) {
     Decisions amended = decisions.withDropOrigin(Origin.NONE);
-    return amended.equals(Decisions.NONE) ? List.of() : List.of(new Amendments(Scope.OWN, amended));
+    return amended.equals(Decisions.NONE) ? List.of() : List.of(new Amendments(scope, amended));
   }
 
   Amendments joinAmendments(Amendments other) {

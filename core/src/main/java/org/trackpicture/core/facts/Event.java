@@ -33,6 +33,7 @@ public record Event(
               .thenComparing(Key::scope));
 
   private static final int MAX_SOURCE_COUNT = 32;
+  private static final Reach[] REACHES = Reach.values();
 
   /** Ordinals are part of the disk and wire formats. */
   public enum Type {
@@ -44,11 +45,30 @@ public record Event(
     OPERATOR_DROP
   }
 
+  /** Which alerts a removal can end. Ordinals are part of the disk and wire formats. */
+  public enum Reach {
+    /**
+     * Stored under cluster version 7. It covers every alert of the kind that it names, else of the
+     * kinds that its source has raised, else of all kinds.
+     */
+    LEGACY,
+    /** Each alert of the kind that it names, or else the alerts of its own sources. */
+    NAMED_OR_OWN_ALERTS,
+    /** It is a sensor's end of track. */
+    NO_ALERTS,
+    /**
+     * An {@link Type#OPERATOR_DROP} covers one alert of its sources, and its earlier repetitions.
+     */
+    SHOWN_ALERT
+  }
+
   /**
    * What identifies an event.
    *
    * @param kind that of an alert, or the one that a cancellation or an operator's drop names
    * @param statedAtMillis by the device's clock, which can be wrong by any amount
+   * @param contentHash of an alert, its type and position. Of a removal, the ordinal of its {@link
+   *     Reach}, to which {@link Reach#SHOWN_ALERT} adds the stated time of that alert.
    */
   public record Key(
       Scope scope, Type type, @Nullable AlertKind kind, long statedAtMillis, long contentHash) {}
@@ -88,8 +108,46 @@ public record Event(
     return key.statedAtMillis();
   }
 
-  Event joinEvent(Event other) {
+  /** It is {@link Reach#LEGACY} for an alert. */
+  public Reach getReach() {
+    return isAlert()
+        ? Reach.LEGACY
+        : REACHES[(int) Math.max(0, Math.min(key.contentHash, Reach.SHOWN_ALERT.ordinal()))];
+  }
 
+  /** Returns the stated time of the alert that a {@link Reach#SHOWN_ALERT} names. */
+  long getShownAlertMillis() {
+    return key.contentHash - Reach.SHOWN_ALERT.ordinal();
+  }
+
+  /**
+   * Returns when a removal was made, in cluster time. The receipt of an API request can be that of
+   * a late repetition.
+   */
+  long getDecidedAtMillis() {
+    return getReach() != Reach.LEGACY && receipts.lastFeedMillis == 0
+        ? Math.min(key.statedAtMillis, receipts.firstMillis)
+        : receipts.firstMillis;
+  }
+
+  /**
+   * Returns whether this alert makes the {@code earlier} one of its sources unnecessary: whatever
+   * ends this one ends that one too. An API client's alerts are ordered by their stated times.
+   */
+  boolean repeatsAlert(Event earlier) {
+    return isAlert()
+        && earlier.isAlert()
+        && key.kind == earlier.key.kind
+        && key.statedAtMillis > earlier.key.statedAtMillis
+        && untilMillis >= earlier.untilMillis
+        && key.scope.equals(earlier.key.scope)
+        && sources.containsAll(earlier.sources)
+        && (earlier.receipts.lastFeedMillis == 0
+            ? receipts.lastFeedMillis == 0
+            : receipts.firstMillis >= earlier.receipts.getLastMillis());
+  }
+
+  Event joinEvent(Event other) {
     List<String> allSources =
         TrackFacts.joinLists(sources, other.sources, String::compareTo, (name, same) -> name);
     long maxUntilMillis = Math.max(untilMillis, other.untilMillis);
@@ -123,8 +181,43 @@ public record Event(
         content);
   }
 
-  boolean sharesSourceWith(Event other) {
-    return !Collections.disjoint(sources, other.sources);
+  /** Returns this event as if its sources had stated it for {@code trackId}. */
+  Event moveToId(String trackId) {
+    return moveEvent(
+        scope -> new Scope(scope.cluster(), trackId),
+        source -> Scope.qualifySource(source, trackId));
+  }
+
+  /** A {@link Reach#LEGACY} removal takes the two ids of one source for two sources. */
+  boolean sharesSourceWith(Event removal) {
+    return removal.getReach() == Reach.LEGACY
+        ? !Collections.disjoint(sources, removal.sources)
+        : !Collections.disjoint(getSourceNames(), removal.getSourceNames());
+  }
+
+  List<String> getSourceNames() {
+    return sources.stream().map(Scope::getSourceName).toList();
+  }
+
+  /** Returns this removal without its effect on a position. */
+  Event toAlertRemoval() {
+    return key.type != Type.STALE_MARK
+        ? this
+        : withKey(
+            new Key(key.scope, Type.CANCELLATION, key.kind, key.statedAtMillis, key.contentHash));
+  }
+
+  Event withContentHash(long contentHash) {
+    return withKey(new Key(key.scope, key.type, key.kind, key.statedAtMillis, contentHash));
+  }
+
+  private Event withKey(Key newKey) {
+    return new Event(newKey, sources, receipts, untilMillis, isExpired, content);
+  }
+
+  Event withFirstReceipt(long timeMillis) {
+    Receipts newReceipts = new Receipts(timeMillis, receipts.lastFeedMillis);
+    return new Event(key, sources, newReceipts, untilMillis, isExpired, content);
   }
 
   public Event withUntil(long newUntilMillis, boolean newIsExpired) {

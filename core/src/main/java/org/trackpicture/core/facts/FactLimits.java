@@ -14,37 +14,110 @@ public final class FactLimits {
   static final int MAX_EVENT_COUNT = 32;
   static final int MAX_MERGE_COUNT = 32;
 
+  // What each alias adds to the limits.
+  private static final int SOURCES_PER_ALIAS = 2;
+  private static final int EVENTS_PER_ALIAS = 4;
+
   private FactLimits() {}
 
-  /** Evicts the oldest sources and events that the view does not need, and unshown details. */
+  /**
+   * Evicts what belongs to separated ids and earlier objects, the oldest sources and events that
+   * the view does not need, and unshown details.
+   */
   public static TrackFacts limitFacts(TrackFacts unlimited, ClusterSettings settings) {
-    TrackFacts facts = MergedFacts.removeSeparated(limitMerges(unlimited), settings.precision());
+    TrackFacts facts =
+        SharedDecisions.confineClearings(MergedFacts.removeSeparated(limitMerges(unlimited)));
+    // A tombstone keeps its last values.
+    if (!facts.drops().isEmpty() && TrackView.computeView(facts, settings).isLive()) {
+      facts = IdReuse.removeEarlierClaims(facts);
+    }
     if (facts.sources().size() <= MAX_SOURCE_COUNT && facts.events().isEmpty()) {
       return facts;
     }
+    return evictFacts(removeRepeatedAlerts(facts), settings);
+  }
+
+  /**
+   * An API client's repetition replaces its alert. A feed's earlier ones stay, because only their
+   * receipts tell a late copy from a new alert of a clock that has stepped back.
+   */
+  private static TrackFacts removeRepeatedAlerts(TrackFacts facts) {
+    List<Event> events = facts.events();
+    List<Event> liveAlerts = new AlertOrder(facts).getLiveAlerts();
+    return facts
+        .selectEvents(
+            event -> event.receipts().lastFeedMillis() != 0 || !isRepeated(event, liveAlerts))
+        .mapEvents(
+            event -> hasEndedRepetition(event, events, liveAlerts) ? event.toExpired() : event);
+  }
+
+  /** An alert ends with its repetition, even if a late retry or a separation adds it again. */
+  private static boolean hasEndedRepetition(
+      Event alert, List<Event> events, List<Event> liveAlerts) {
+    return liveAlerts.contains(alert)
+        && events.stream()
+            .filter(later -> later.repeatsAlert(alert) && !liveAlerts.contains(later))
+            .anyMatch(later -> later.isExpired() || alert.receipts().lastFeedMillis() == 0);
+  }
+
+  private static boolean isRepeated(Event event, List<Event> events) {
+    return events.stream().anyMatch(later -> later.repeatsAlert(event));
+  }
+
+  private static TrackFacts evictFacts(TrackFacts facts, ClusterSettings settings) {
     TrackView view = TrackView.computeView(facts, settings);
     Predicate<TrackFacts> keepsView =
         smaller -> TrackView.computeView(smaller, settings).equals(view);
+    int aliasCount =
+        (int)
+            facts.merges().stream()
+                .filter(merge -> !merge.aliasId().isEmpty() && merge.holdsFacts())
+                .count();
     TrackFacts limited = facts;
     Comparator<SourceFacts> sourceOrder =
         Comparator.comparingLong(SourceFacts::getLastActiveMillis);
-    while (limited.sources().size() > MAX_SOURCE_COUNT) {
+    while (limited.sources().size()
+        > Math.min(2 * MAX_SOURCE_COUNT, MAX_SOURCE_COUNT + SOURCES_PER_ALIAS * aliasCount)) {
       limited = evictOne(limited.sources(), sourceOrder, limited::withSources, keepsView);
     }
-    // Evicting a removal before the alerts that it has ended would raise them again.
-    Comparator<Event> eventOrder =
-        Comparator.<Event, Boolean>comparing(event -> isShown(event, view))
-            .thenComparing(
-                event -> !facts.merges().isEmpty() && isNewestOfKind(event, facts.events()))
-            .thenComparingLong(event -> event.receipts().getLastMillis());
-    while (limited.events().size() > MAX_EVENT_COUNT) {
-      limited = evictOne(limited.events(), eventOrder, limited::withEvents, keepsView);
+    int maxEventCount = MAX_EVENT_COUNT + EVENTS_PER_ALIAS * aliasCount;
+    if (limited.events().size() > maxEventCount) {
+      limited = evictEvents(limited, maxEventCount, view, keepsView);
     }
-    // An ended alert can return, so the newest one of each kind keeps its detail too.
+    // Each source's alert can become the shown one.
     List<Event> events = limited.events();
+    List<Event> liveAlerts = new AlertOrder(limited).getLiveAlerts();
     return limited.mapEvents(
         event ->
-            isShown(event, view) || isNewestOfKind(event, events) ? event : event.withDetail(""));
+            needsDetail(event, events, view)
+                    || (liveAlerts.contains(event) && isNewestOfSource(event, liveAlerts))
+                ? event
+                : event.withDetail(""));
+  }
+
+  /** An ended alert can return, so the newest one of each kind keeps its detail too. */
+  static boolean needsDetail(Event event, List<Event> events, TrackView view) {
+    return isShown(event, view) || isNewestOfKind(event, events);
+  }
+
+  /** What its own source has repeated goes first, and an alert that has not ended last. */
+  private static TrackFacts evictEvents(
+      TrackFacts facts, int maxCount, TrackView view, Predicate<TrackFacts> keepsView) {
+    List<Event> events = facts.events();
+    List<Event> liveAlerts = new AlertOrder(facts).getLiveAlerts();
+    // Evicting a removal before the alerts that it has ended would raise them again.
+    Predicate<TrackFacts> keepsAlerts =
+        keepsView.and(smaller -> liveAlerts.containsAll(new AlertOrder(smaller).getLiveAlerts()));
+    Comparator<Event> order =
+        Comparator.<Event, Boolean>comparing(event -> isShown(event, view))
+            .thenComparing(event -> liveAlerts.contains(event) && !isRepeated(event, events))
+            .thenComparing(event -> isNewestOfSource(event, events))
+            .thenComparingLong(event -> event.receipts().getLastMillis());
+    TrackFacts limited = facts;
+    while (limited.events().size() > maxCount) {
+      limited = evictOne(limited.events(), order, limited::withEvents, keepsAlerts);
+    }
+    return limited;
   }
 
   /** The oldest separations go first, and those of operators last. */
@@ -68,12 +141,23 @@ public final class FactLimits {
   }
 
   /** Each id counts by itself, because a separation shows its own alerts again. */
-  static boolean isNewestOfKind(Event event, List<Event> events) {
+  private static boolean isNewestOfKind(Event event, List<Event> events) {
+    return findNewerEvents(event, events).findAny().isEmpty();
+  }
+
+  /** Each source counts by itself, because its removal ends only its own alerts. */
+  static boolean isNewestOfSource(Event event, List<Event> events) {
+    return findNewerEvents(event, events)
+        .filter(newer -> newer.getReach() == event.getReach())
+        .noneMatch(newer -> newer.sources().containsAll(event.sources()));
+  }
+
+  private static Stream<Event> findNewerEvents(Event event, List<Event> events) {
     return events.stream()
         .filter(other -> other.key().type() == event.key().type())
         .filter(other -> other.key().kind() == event.key().kind())
         .filter(other -> other.key().scope().equals(event.key().scope()))
-        .noneMatch(other -> Event.KEY_ORDER.compare(other, event) > 0);
+        .filter(other -> Event.KEY_ORDER.compare(other, event) > 0);
   }
 
   /** Removes the first element in {@code order} whose removal keeps the view, or else the first. */

@@ -1,9 +1,10 @@
 package org.trackpicture.core.facts;
 
+import java.util.Objects;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.PositionRules.Outcome;
-import org.trackpicture.core.facts.PositionRules.Verdict;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -73,21 +74,12 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
 
   private Result joinStep(
       Request.MergeStep step, TrackState held, TrackFacts heldFacts, long nowMillis) {
-    Request.Report report =
-        admission.findReport(new Request.Facts(held.id(), step.facts()), nowMillis);
-    Verdict verdict =
-        report == null
-            ? Verdict.KEEPS
-            : admission.positionRules.judgePosition(held, report, 0, () -> Domain.UNKNOWN);
-    // The verdict's position would be rounded for a second time.
-    Position position = verdict.outcome() == Outcome.MOVES ? step.facts().position() : null;
-    TrackFacts added =
-        step.getAllFacts()
-            .withPosition(
-                position == null ? null : position.withMinTime(held.observation().time()));
-    TrackFacts facts =
-        FactLimits.limitFacts(
-            MergedFacts.keepOwnPosition(heldFacts, heldFacts.joinFacts(added)), settings);
+    TrackFacts stored = versions.storePositions(held, heldFacts);
+    TrackFacts joined =
+        step.merge().aliasId().isEmpty()
+            ? joinAtAlias(step, held, stored, nowMillis)
+            : joinAtPrimary(step, held, stored, nowMillis);
+    TrackFacts facts = versions.completeFacts(held, stored, joined);
     TrackState contents = TrackVersions.createContents(held.id(), held, facts, settings);
     if (contents.attributes().findPrimaryId() != null) {
       // The tombstone of an alias lasts for as long as its owner renews it.
@@ -103,15 +95,97 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
     return versions.writeFacts(held, contents, facts, nowMillis);
   }
 
-  /** A false automatic merge would hide one of its objects, whose reports are refused. */
-  void onImplausibleReport(TrackState held, String source) {
-    if (held.attributes().getMerges().isEmpty()) {
-      return;
+  private TrackFacts joinAtAlias(
+      Request.MergeStep step, TrackState held, TrackFacts heldFacts, long nowMillis) {
+    // A primary that returns nothing no longer exists, which it would with a lasting alert.
+    boolean endsMerge = MergedFacts.findPrimaryId(heldFacts) != null && !step.merge().holdsFacts();
+    TrackFacts facts =
+        endsMerge && step.facts().equals(TrackFacts.NONE)
+            ? heldFacts.expireAlerts(Long.MAX_VALUE)
+            : heldFacts;
+    if (endsMerge) {
+      // The origin outranks each merge that was decided about the former merged track.
+      MergeState merge = step.merge();
+      facts =
+          facts.joinMerge(
+              new MergeState(
+                  merge.primaryId(),
+                  merge.startedAtMillis(),
+                  merge.phase(),
+                  new Origin("", nowMillis),
+                  false));
     }
+    Position returned = step.facts().position();
+    // It can be the last position of an object that the id has named before.
+    boolean isOfObject =
+        returned != null
+            && (held.dropped()
+                || IdPositions.areConsistent(
+                    Objects.requireNonNull(facts.position()),
+                    returned,
+                    held.attributes().domain(),
+                    settings));
+    TrackFacts joined =
+        facts.joinFacts(step.getAllFacts().withPosition(isOfObject ? returned : null));
+    // The id of the position from before the merge can have left the primary meanwhile.
+    String positionId = Scope.getAliasId(Objects.requireNonNull(joined.position()).source());
+    return isOfObject && !MergedFacts.isMerged(joined, positionId)
+        ? joined.withPosition(returned)
+        : joined;
+  }
+
+  private TrackFacts joinAtPrimary(
+      Request.MergeStep step, TrackState held, TrackFacts heldFacts, long nowMillis) {
+    MergeState merge = step.merge();
+    MergeState copy = MergedFacts.findCopy(heldFacts, merge);
+    TrackFacts facts = heldFacts;
+    if (copy != null && copy.isActive() && !merge.isActive()) {
+      facts =
+          merge.isSeparatedByOperator()
+              ? MergeEndings.separateObjects(facts, copy)
+              : IdReuse.reuseAliasId(facts, merge);
+    } else if (copy != null && copy.startedAtMillis() != merge.startedAtMillis()) {
+      // The decisions since the earlier merge still concern the alias.
+      facts = SharedDecisions.copyToAliases(facts);
+    }
+    Position position = step.facts().position();
+    Request.Report report =
+        admission.findReport(new Request.Facts(held.id(), step.facts()), nowMillis);
+    // The verdict's position would be rounded for a second time.
+    boolean movesTrack =
+        report != null
+            && admission
+                    .positionRules
+                    .judgePosition(held, report, 0, () -> Domain.UNKNOWN)
+                    .outcome()
+                == Outcome.MOVES;
+    TrackFacts added =
+        step.getAllFacts()
+            .withPosition(
+                movesTrack && position != null
+                    ? position.withMinTime(held.observation().time())
+                    : null);
+    return IdPositions.storePosition(facts.joinFacts(added), position);
+  }
+
+  /**
+   * A false automatic merge would hide one of its objects. Ends the one between the ids of two
+   * sources whose positions contradict each other.
+   */
+  void separateContradictingIds(TrackState held, String source, String otherSource) {
     TrackFacts facts = versions.batch.getFacts(held);
-    TrackFacts ending = MergeRules.endContradictedMerge(facts, source, held.attributes().source());
-    if (!ending.merges().isEmpty()) {
-      versions.showFacts(held, held, facts.joinFacts(ending));
+    MergeState merge =
+        MergeChecks.findAutomaticMerge(
+            facts, Scope.getAliasId(source), Scope.getAliasId(otherSource));
+    if (merge != null) {
+      versions.showEnding(
+          held, facts, MergeEndings.separateObjects(versions.storePositions(held, facts), merge));
     }
+  }
+
+  /** The alias's owner starts the new track, once it has the facts of the earlier one. */
+  void releaseAlias(TrackState held, String aliasId) {
+    TrackFacts facts = versions.storePositions(held, versions.batch.getFacts(held));
+    versions.showEnding(held, facts, MergeEndings.releaseId(facts, aliasId));
   }
 }

@@ -9,9 +9,11 @@ import org.trackpicture.core.track.Origin;
  * in which their own id is empty. The owner of the alias starts each merge.
  *
  * @param startedAtMillis rises with each new merge of the two ids
- * @param origin the latest decision of an operator, or {@link Origin#NONE} for an automatic merge
+ * @param origin the latest decision of an operator, or {@link Origin#NONE} for an automatic merge.
+ *     A merge that ends without an operator gets the time of its end.
  * @param isSeparatedByOperator whether an operator has ended it, so that no automatic one follows
  * @param primaryPosition at the primary, its last own position that an alias has replaced
+ * @param aliasPosition at the primary, the last position of the alias; see {@link IdPositions}
  */
 public record MergeState(
     String aliasId,
@@ -20,7 +22,8 @@ public record MergeState(
     Phase phase,
     Origin origin,
     boolean isSeparatedByOperator,
-    @Nullable Position primaryPosition) {
+    @Nullable Position primaryPosition,
+    @Nullable Position aliasPosition) {
   static final Comparator<MergeState> KEY_ORDER =
       Comparator.comparing(MergeState::aliasId).thenComparing(MergeState::primaryId);
 
@@ -41,7 +44,27 @@ public record MergeState(
     }
   }
 
-  MergeState(
+  public MergeState(
+      String aliasId,
+      String primaryId,
+      long startedAtMillis,
+      Phase phase,
+      Origin origin,
+      boolean isSeparatedByOperator,
+      @Nullable Position primaryPosition) {
+    this(
+        aliasId,
+        primaryId,
+        startedAtMillis,
+        phase,
+        origin,
+        isSeparatedByOperator,
+        primaryPosition,
+        null);
+  }
+
+  /** Creates the alias's copy. */
+  public MergeState(
       String primaryId,
       long startedAtMillis,
       Phase phase,
@@ -54,8 +77,17 @@ public record MergeState(
     return phase.compareTo(Phase.MERGED) <= 0;
   }
 
-  boolean isAutomatic() {
+  /** Returns whether the primary still has the facts of the alias. */
+  boolean holdsFacts() {
+    return phase != Phase.SEPARATED;
+  }
+
+  public boolean isAutomatic() {
     return origin.equals(Origin.NONE);
+  }
+
+  boolean hasIdsOf(MergeState other) {
+    return aliasId.equals(other.aliasId) && primaryId.equals(other.primaryId);
   }
 
   /** Returns whether joining {@code other}, a copy of the same merge, would change nothing. */
@@ -74,16 +106,32 @@ public record MergeState(
         phase.compareTo(other.phase) >= 0 ? phase : other.phase,
         origin.compareTo(other.origin) >= 0 ? origin : other.origin,
         isSeparatedByOperator || other.isSeparatedByOperator,
-        Position.joinPositions(primaryPosition, other.primaryPosition));
+        Position.joinPositions(primaryPosition, other.primaryPosition),
+        Position.joinPositions(aliasPosition, other.aliasPosition));
   }
 
   public MergeState withPhase(Phase newPhase) {
-    return withProgress(newPhase, primaryPosition);
+    return new MergeState(
+        aliasId,
+        primaryId,
+        startedAtMillis,
+        newPhase,
+        origin,
+        isSeparatedByOperator,
+        primaryPosition,
+        aliasPosition);
   }
 
-  MergeState withProgress(Phase newPhase, @Nullable Position position) {
+  MergeState withPositions(@Nullable Position ofPrimary, @Nullable Position ofAlias) {
     return new MergeState(
-        aliasId, primaryId, startedAtMillis, newPhase, origin, isSeparatedByOperator, position);
+        aliasId,
+        primaryId,
+        startedAtMillis,
+        phase,
+        origin,
+        isSeparatedByOperator,
+        ofPrimary,
+        ofAlias);
   }
 
   /** Returns this copy of the track {@code fromId} as the track {@code toId} holds it. */
@@ -95,7 +143,8 @@ public record MergeState(
         phase,
         origin,
         isSeparatedByOperator,
-        primaryPosition);
+        Position.movePosition(primaryPosition, fromId, toId),
+        Position.movePosition(aliasPosition, fromId, toId));
   }
 
   static String moveId(String trackId, String fromId, String toId) {

@@ -2,17 +2,11 @@ package org.trackpicture.core.facts;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.MergeState.Phase;
-import org.trackpicture.core.track.Decisions;
-import org.trackpicture.core.track.Observation;
-import org.trackpicture.core.track.Origin;
-import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 
@@ -25,7 +19,7 @@ public final class MergedFacts {
 
   /** Returns the copy in {@code facts} of the merge with the ids of {@code merge}. */
   public static @Nullable MergeState findCopy(TrackFacts facts, MergeState merge) {
-    return findMerge(facts, held -> MergeState.KEY_ORDER.compare(held, merge) == 0);
+    return findMerge(facts, merge::hasIdsOf);
   }
 
   /** Returns the active merge of the track's own id. */
@@ -65,6 +59,26 @@ public final class MergedFacts {
             .toList();
   }
 
+  /**
+   * Returns whether an alias has left the track, or its id was reused, between {@code earlier} and
+   * {@code later}. Only then can the later version have an earlier observation time.
+   */
+  public static boolean canStepBack(TrackState earlier, TrackState later) {
+    TrackFacts before = earlier.attributes().facts().explicitFacts();
+    TrackFacts after = later.attributes().facts().explicitFacts();
+    return IdReuse.getEndedAtMillis(after, "") > IdReuse.getEndedAtMillis(before, "")
+        || after.merges().stream().anyMatch(merge -> hasEndedSince(findCopy(before, merge), merge));
+  }
+
+  private static boolean hasEndedSince(@Nullable MergeState earlier, MergeState later) {
+    return earlier == null
+        ? !later.isActive()
+        : later.startedAtMillis() > earlier.startedAtMillis()
+            || (later.startedAtMillis() == earlier.startedAtMillis()
+                && later.phase().compareTo(earlier.phase()) > 0
+                && !later.isActive());
+  }
+
   /** Returns whether the view counts what was stated for {@code trackId}. */
   static boolean isMerged(TrackFacts facts, String trackId) {
     return trackId.isEmpty() || leadsTo(facts, trackId, "", MergeState::isActive);
@@ -75,14 +89,14 @@ public final class MergedFacts {
     MergeState merge =
         trackId.isEmpty()
             ? null
-            : findMerge(facts, held -> held.aliasId().equals(trackId) && holdsFacts(held));
+            : findMerge(facts, held -> held.aliasId().equals(trackId) && held.holdsFacts());
     return merge == null
         ? 0
         : Math.max(merge.startedAtMillis(), getMergedAtMillis(facts, merge.primaryId()));
   }
 
   /** Each merge leads to a smaller id, so the recursion ends. */
-  private static boolean leadsTo(
+  static boolean leadsTo(
       TrackFacts facts, String trackId, String rootId, Predicate<MergeState> filter) {
     if (trackId.equals(rootId) || trackId.isEmpty()) {
       return trackId.equals(rootId);
@@ -98,75 +112,28 @@ public final class MergedFacts {
   }
 
   /** Removes what was stated for the ids whose separation is complete. */
-  static TrackFacts removeSeparated(TrackFacts facts, Precision precision) {
+  static TrackFacts removeSeparated(TrackFacts facts) {
     if (facts.merges().isEmpty()) {
       return facts;
     }
-    Predicate<String> isKept = id -> leadsTo(facts, id, "", MergedFacts::holdsFacts);
+    Predicate<String> isKept = id -> leadsTo(facts, id, "", MergeState::holdsFacts);
     TrackFacts kept =
         selectFacts(
             facts, isKept, merge -> merge.aliasId().isEmpty() || isKept.test(merge.primaryId()));
-    Position position = facts.position();
-    return position == null || isKept.test(Scope.getAliasId(position.source()))
-        ? kept
-        : restorePosition(kept, position, precision);
-  }
-
-  /**
-   * Returns the track to its own last position, unless its sensor has reported since, and so will
-   * move it. An observation time never falls, so the position becomes undated.
-   */
-  private static TrackFacts restorePosition(
-      TrackFacts facts, Position ofAlias, Precision precision) {
-    Position own =
-        facts.merges().stream()
-            .filter(merge -> merge.primaryId().isEmpty())
-            .flatMap(merge -> Stream.ofNullable(merge.primaryPosition()))
-            .max(Position.TIME_ORDER)
-            .orElse(null);
-    if (own == null
-        || !own.hasFix()
-        || facts.getLastReportMillis()
-            > Math.max(own.enteredAtMillis(), precision.toMillis(own.observation().time() + 1))) {
-      return facts;
-    }
-    Observation observation = own.observation().withTime(ofAlias.observation().time());
-    return facts.withPosition(own.withObservation(observation, own.quality().withUndated()));
-  }
-
-  /** Returns {@code facts} with the own position of {@code before}, if an alias has replaced it. */
-  static TrackFacts keepOwnPosition(TrackFacts before, TrackFacts facts) {
-    Position own = before.position();
-    Position next = facts.position();
-    if (own == null
-        || next == null
-        || !Scope.getAliasId(own.source()).isEmpty()
-        || Scope.getAliasId(next.source()).isEmpty()) {
-      return facts;
-    }
-    Predicate<MergeState> isOfAlias = merge -> merge.primaryId().isEmpty() && merge.isActive();
-    return facts.withMerges(
-        facts.merges().stream()
-            .map(merge -> isOfAlias.test(merge) ? merge.withProgress(merge.phase(), own) : merge)
+    return kept.withMerges(
+        kept.merges().stream()
+            .map(merge -> merge.holdsFacts() ? merge : merge.withPositions(null, null))
             .toList());
-  }
-
-  /** Only an owner needs the positions of {@link #keepOwnPosition}, so no version carries them. */
-  static TrackFacts removeOwnPositions(TrackFacts facts) {
-    return facts.merges().isEmpty()
-        ? facts
-        : facts.withMerges(
-            facts.merges().stream().map(merge -> merge.withProgress(merge.phase(), null)).toList());
-  }
-
-  private static boolean holdsFacts(MergeState merge) {
-    return merge.phase() != Phase.SEPARATED;
   }
 
   /** Returns the step that gives {@code primaryId} the {@code merge} of {@code alias}. */
   public static Request.MergeStep createTransfer(
       TrackState alias, MergeState merge, String primaryId, ClusterSettings settings) {
-    TrackFacts facts = merge.isActive() ? TrackFacts.deriveFacts(alias, settings) : TrackFacts.NONE;
+    TrackFacts facts =
+        merge.isActive()
+            ? SharedDecisions.copyToAliases(
+                IdPositions.adoptPositions(TrackFacts.deriveFacts(alias, settings)))
+            : TrackFacts.NONE;
     facts = selectFacts(facts, id -> true, held -> !held.aliasId().isEmpty());
     return new Request.MergeStep(
         primaryId, merge.moveMerge(alias.id(), primaryId), moveFacts(facts, alias.id(), primaryId));
@@ -192,33 +159,21 @@ public final class MergedFacts {
   /** Returns what {@code primary} holds for {@code aliasId}, as the facts of that id. */
   public static TrackFacts extractAliasFacts(
       TrackState primary, String aliasId, ClusterSettings settings) {
-    TrackFacts facts = TrackFacts.deriveFacts(primary, settings);
-    MergeState merge = findMerge(facts, held -> held.aliasId().equals(aliasId) && holdsFacts(held));
-    if (merge == null) {
+    TrackFacts facts = SharedDecisions.copyToAliases(TrackFacts.deriveFacts(primary, settings));
+    if (!leadsTo(facts, aliasId, "", MergeState::holdsFacts)) {
       return TrackFacts.NONE;
     }
-    Predicate<String> isOfAlias = id -> leadsTo(facts, id, aliasId, MergedFacts::holdsFacts);
-    // A removal of the merged track has applied to the alias too.
-    TrackFacts stated = selectFacts(new AlertOrder(facts).expireEndedAlerts(), isOfAlias);
-    List<Drop> drops =
-        facts.drops().stream()
-            .filter(drop -> drop.scope().equals(Scope.OWN) && drop.isByOperator())
-            .filter(drop -> drop.droppedAtMillis() > merge.startedAtMillis())
-            .toList();
-    List<Amendments> clearings = selectClearings(facts, merge.startedAtMillis());
-    return moveFacts(stated, primary.id(), aliasId)
-        .joinFacts(TrackFacts.NONE.withDrops(drops).withAmendments(clearings));
-  }
-
-  /** An operator who has cleared a value of the merged track has also cleared that of the alias. */
-  private static List<Amendments> selectClearings(TrackFacts facts, long sinceMillis) {
-    Decisions shown = TrackView.selectAmendments(facts).removeOwnersClearing();
-    BiFunction<@Nullable Object, Origin, Origin> selectClearing =
-        (value, origin) ->
-            value == null && origin.decidedAtMillis() > sinceMillis ? origin : Origin.NONE;
-    Origin ofAffiliation = selectClearing.apply(shown.affiliation(), shown.affiliationOrigin());
-    Origin ofLabel = selectClearing.apply(shown.label(), shown.labelOrigin());
-    return Amendments.fromDecisions(new Decisions(null, ofAffiliation, null, ofLabel, Origin.NONE));
+    // The primary applies its removals to the alerts of an alias for as long as it shows them.
+    TrackFacts stated =
+        selectFacts(
+            new AlertOrder(facts).expireEndedAlerts(),
+            id -> leadsTo(facts, id, aliasId, MergeState::holdsFacts));
+    Position position =
+        IdPositions.findLatest(facts, id -> MergeTree.isInSubtree(facts, id, aliasId));
+    Position own = IdPositions.findLatest(facts, aliasId::equals);
+    return IdPositions.storePosition(
+        moveFacts(stated.withPosition(position), primary.id(), aliasId),
+        Position.movePosition(own, primary.id(), aliasId));
   }
 
   /**
@@ -253,12 +208,9 @@ public final class MergedFacts {
   public static TrackFacts moveFacts(TrackFacts facts, String fromId, String toId) {
     UnaryOperator<Scope> moveScope =
         scope -> new Scope(scope.cluster(), MergeState.moveId(scope.trackId(), fromId, toId));
-    UnaryOperator<String> moveSource =
-        source ->
-            Scope.qualifySource(source, MergeState.moveId(Scope.getAliasId(source), fromId, toId));
-    Position position = facts.position();
+    UnaryOperator<String> moveSource = source -> moveSource(source, fromId, toId);
     return new TrackFacts(
-        position == null ? null : position.withSource(moveSource.apply(position.source())),
+        Position.movePosition(facts.position(), fromId, toId),
         mapSorted(
             facts.sources(), fact -> fact.moveSource(moveScope, moveSource), SourceFacts.KEY_ORDER),
         mapSorted(
@@ -268,6 +220,10 @@ public final class MergedFacts {
         mapSorted(facts.drops(), drop -> drop.moveDrop(moveScope), Drop.KEY_ORDER),
         mapSorted(facts.events(), event -> event.moveEvent(moveScope, moveSource), Event.KEY_ORDER),
         mapSorted(facts.merges(), merge -> merge.moveMerge(fromId, toId), MergeState.KEY_ORDER));
+  }
+
+  static String moveSource(String source, String fromId, String toId) {
+    return Scope.qualifySource(source, MergeState.moveId(Scope.getAliasId(source), fromId, toId));
   }
 
   private static <T> List<T> mapSorted(

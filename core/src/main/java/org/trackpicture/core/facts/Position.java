@@ -47,12 +47,26 @@ public record Position(
     return first.equals(second) || TOTAL_ORDER.compare(first, second) >= 0 ? first : second;
   }
 
+  /** Returns a {@code position} of the track {@code fromId} as the track {@code toId} holds it. */
+  static @Nullable Position movePosition(@Nullable Position position, String fromId, String toId) {
+    return position == null
+        ? null
+        : position.withSource(MergedFacts.moveSource(position.source, fromId, toId));
+  }
+
   public Position withSource(String newSource) {
     return new Position(observation, quality, newSource, enteredAtMillis, hasFix);
   }
 
   public Position withObservation(Observation newObservation, Quality newQuality) {
     return new Position(newObservation, newQuality, source, enteredAtMillis, hasFix);
+  }
+
+  /** Returns this position, undated at {@code minTime} if it is earlier. */
+  public Position toUndatedAt(long minTime) {
+    return minTime <= observation.time()
+        ? this
+        : withObservation(observation.withTime(minTime), quality.withUndated());
   }
 
   /** Returns this position, dated no earlier than {@code minTime}. */

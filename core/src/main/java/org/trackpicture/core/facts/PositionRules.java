@@ -1,5 +1,6 @@
 package org.trackpicture.core.facts;
 
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +34,12 @@ final class PositionRules {
   /** The copies of one undated message from several receivers arrive within this time. */
   private static final long MAX_RECEIVER_SPREAD_MILLIS = 5_000;
 
-  /** A plausible position that is this recent is of the object that a report declares as new. */
+  /** A feed's plausible position that is this recent is of the object that it declares as new. */
   private static final long NEW_TRACK_REPETITION_MILLIS = 10_000;
 
   enum Outcome {
     MOVES,
-    /** The report is of another object than the held position. */
+    /** The report is of another object than the earlier ones of its id. */
     STARTS_TRACK,
     /** The track keeps its position, and the rest of the report applies. */
     KEEPS,
@@ -95,6 +96,18 @@ final class PositionRules {
       return new Verdict(Outcome.MOVES, position);
     }
     Attributes attributes = held.attributes();
+    boolean isExact = report.isAlert() || report.quality().isManual();
+    boolean isOwnId = Scope.getAliasId(report.source()).isEmpty();
+    boolean isImport = Scope.isFederateSource(report.source());
+    // A feed that has restarted cannot know that its sensor has reused a number meanwhile.
+    boolean isTrackNumber = !isExact && !isImport && isTrackNumber(held, report, isOwnId);
+    if ((report.quality().startsTrack()
+            && isOwnId
+            && !isImport
+            && declaresReuse(held, report, position))
+        || (isTrackNumber && followsWithdrawal(held, report))) {
+      return new Verdict(Outcome.STARTS_TRACK, isOvertaken(held, position) ? null : position);
+    }
     long intervalMillis =
         precision.toMillis(report.observation().time() - held.observation().time());
     if (!hasFix(held)) {
@@ -105,7 +118,6 @@ final class PositionRules {
     if (!position.hasFix()) {
       return Verdict.KEEPS;
     }
-    boolean isExact = report.isAlert() || report.quality().isManual();
     if (!isExact && !held.dropped()) {
       reportingSources.addReport(held, report);
     }
@@ -114,18 +126,11 @@ final class PositionRules {
         || (intervalMillis == 0 && enteredAtMillis <= attributes.lineage().enteredAtMillis())) {
       return isReachable ? Verdict.KEEPS : Verdict.DISCARDS;
     }
-    // A feed that has restarted cannot know that its sensor has reused a number meanwhile.
-    boolean isOwnId = Scope.getAliasId(report.source()).isEmpty();
-    boolean isTrackNumber =
-        isOwnId
-            && !isExact
-            && held.id().startsWith(TrackState.TRACK_NUMBER_PREFIX)
-            && !Scope.isFederateSource(report.source());
-    if ((report.quality().startsTrack()
-            && isOwnId
-            && (intervalMillis > NEW_TRACK_REPETITION_MILLIS || !isReachable)
-            && ImportAdmission.canEndObject(report.source(), held, batch))
-        || (isTrackNumber && followsWithdrawal(held, report))) {
+    if (report.quality().startsTrack()
+        && isOwnId
+        && isImport
+        && (intervalMillis > NEW_TRACK_REPETITION_MILLIS || !isReachable)
+        && ImportAdmission.canEndObject(report.source(), held, batch)) {
       return new Verdict(Outcome.STARTS_TRACK, position);
     }
     if (report.quality().isUndated()
@@ -134,7 +139,7 @@ final class PositionRules {
       return Verdict.DISCARDS;
     }
     if (held.dropped()) {
-      return new Verdict(Outcome.MOVES, position);
+      return new Verdict(isReachable || isOwnId ? Outcome.MOVES : Outcome.STARTS_TRACK, position);
     }
     if (!isReachable
         && !isJudgedByFederate(attributes, report)
@@ -177,10 +182,58 @@ final class PositionRules {
         && (report.source().equals(held.source()) || held.getMergedIds().isEmpty());
   }
 
+  private static boolean isTrackNumber(TrackState held, Request.Report report, boolean isOwnId) {
+    return (isOwnId ? held.id() : Scope.getAliasId(report.source()))
+        .startsWith(TrackState.TRACK_NUMBER_PREFIX);
+  }
+
+  /**
+   * A repetition finds nothing that precedes it. The feeds of several posts can each declare one
+   * start, with their own times.
+   */
+  private boolean declaresReuse(TrackState held, Request.Report report, Position position) {
+    TrackFacts facts = batch.getFacts(held);
+    Position own = IdPositions.findLatest(facts, String::isEmpty);
+    return IdReuse.hasFactsBefore(facts, precision.toMillis(report.observation().time()))
+        && (!report.receipt().isFromFeed()
+            || own == null
+            || precision.toMillis(report.observation().time() - own.observation().time())
+                > NEW_TRACK_REPETITION_MILLIS
+            || !IdPositions.areConsistent(own, position, held.attributes().domain(), settings));
+  }
+
+  /** Returns whether the new object's next report has arrived before its first {@code position}. */
+  private boolean isOvertaken(TrackState held, Position position) {
+    Position shown = Objects.requireNonNull(batch.getFacts(held).position());
+    return Scope.getAliasId(shown.source()).isEmpty()
+        && shown.observation().time() >= position.observation().time()
+        && IdPositions.areConsistent(shown, position, held.attributes().domain(), settings);
+  }
+
+  /** Returns whether a sensor of the id of {@code report} has ended that id's track before it. */
   private boolean followsWithdrawal(TrackState held, Request.Report report) {
-    return held.attributes().isWithdrawn()
-        && precision.toMillis(report.observation().time())
-            > batch.getFacts(held).getLastRemovalMillis();
+    Attributes attributes = held.attributes();
+    if (!attributes.isWithdrawn()
+        && (attributes.getMerges().isEmpty()
+            || Objects.requireNonNullElse(
+                    batch.memberState.getHiddenFacts(held.id()), attributes.facts())
+                .explicitFacts()
+                .events()
+                .isEmpty())) {
+      return false;
+    }
+    TrackFacts facts = batch.getFacts(held);
+    Scope scope = Scope.ofSource(report.source());
+    long timeMillis = precision.toMillis(report.observation().time());
+    return facts.sources().stream()
+        .filter(source -> source.scope().equals(scope) && source.lastReportAtMillis() != 0)
+        .max(Comparator.comparingLong(SourceFacts::lastReportAtMillis))
+        .stream()
+        .flatMap(source -> TrackView.findStaleMarks(facts, source))
+        .filter(
+            mark -> mark.sources().stream().anyMatch(name -> facts.getLastReportMillis(name) != 0))
+        .anyMatch(
+            mark -> mark.untilMillis() < timeMillis && !new AlertOrder(facts).isCancellation(mark));
   }
 
   /**

@@ -132,8 +132,17 @@ final class ReportingSources {
     double heldErrorMetres = Kinematics.getErrorMetres(held.attributes().quality());
     double errorMetres = Kinematics.getErrorMetres(report.quality());
     long ageMillis = precision.toMillis(report.observation().time() - held.observation().time());
+    // The interval of a source that has moved the track alone is not known yet.
+    boolean hasUnknownInterval =
+        heldIntervalMillis == 0
+            && held.observation().time() > held.attributes().facts().observationTime();
+    boolean isOverdue =
+        hasUnknownInterval
+            ? ageMillis
+                > (candidate.intervalMillis == 0 ? MAX_SCAN_MILLIS : candidate.intervalMillis)
+            : ageMillis > OVERDUE_INTERVAL_COUNT * heldIntervalMillis;
     boolean isPreferred =
-        ageMillis > OVERDUE_INTERVAL_COUNT * heldIntervalMillis
+        isOverdue
             || CLEAR_ADVANTAGE * errorMetres <= heldErrorMetres
             || (errorMetres < CLEAR_ADVANTAGE * heldErrorMetres
                 && candidate.intervalMillis != 0

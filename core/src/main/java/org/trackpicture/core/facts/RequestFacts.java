@@ -13,6 +13,7 @@ import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.ShownAlert;
 import org.trackpicture.core.wire.Hashes;
 
 /** The facts that a request states. They depend on nothing but the request. */
@@ -46,12 +47,17 @@ public final class RequestFacts {
     }
     if (request instanceof Request.Amendment amendment) {
       return TrackFacts.NONE.withAmendments(
-          Amendments.fromDecisions(Decisions.fromAmendment(amendment)));
+          Amendments.fromDecisions(
+              Scope.ofSource(amendment.origin().operator()),
+              Decisions.fromAmendment(amendment.withOrigin(removeAlias(amendment.origin()), 0))));
     }
     if (request instanceof Request.Drop drop) {
       long timeMillis = drop.origin().decidedAtMillis();
-      return createDropFacts(true, timeMillis, drop.origin())
-          .withEvents(createDropEvents(drop.shownAlerts(), timeMillis));
+      Scope scope = Scope.ofSource(drop.origin().operator());
+      return createShownAlertFacts(drop.shownAlerts(), scope, timeMillis)
+          .joinFacts(
+              TrackFacts.NONE.withEvents(createDropEvents(drop.shownKinds(), scope, timeMillis)))
+          .joinDrop(new Drop(scope, true, timeMillis, removeAlias(drop.origin())));
     }
     if (request instanceof Request.Withdrawal withdrawal) {
       return createWithdrawalFacts(withdrawal);
@@ -61,6 +67,10 @@ public final class RequestFacts {
       return facts != null ? facts : TrackFacts.deriveFacts(restoration.state(), settings);
     }
     return request instanceof Request.Facts submitted ? submitted.facts() : TrackFacts.NONE;
+  }
+
+  private static Origin removeAlias(Origin origin) {
+    return new Origin(Scope.getSourceName(origin.operator()), origin.decidedAtMillis());
   }
 
   /** An alert claims no type, and is no report that keeps its track live. */
@@ -168,14 +178,22 @@ public final class RequestFacts {
   /** A drop without a source is an administrator's, in cluster time. */
   private static TrackFacts createWithdrawalFacts(Request.Withdrawal withdrawal) {
     long timeMillis = dateWithdrawal(withdrawal);
-    boolean isByOperator = withdrawal.source().isEmpty();
+    List<ShownAlert> shownAlerts = withdrawal.shownAlerts();
+    boolean isByOperator = withdrawal.source().isEmpty() || shownAlerts != null;
     Scope scope = Scope.ofSource(withdrawal.source());
     Origin origin = new Origin(Scope.getSourceName(withdrawal.source()), timeMillis);
     TrackFacts facts =
-        TrackFacts.NONE.withDrops(
-            withdrawal.drops()
-                ? List.of(new Drop(scope, isByOperator, timeMillis, origin))
-                : List.of());
+        createShownAlertFacts(
+                shownAlerts == null || selectReach(withdrawal) == Event.Reach.NO_ALERTS
+                    ? List.of()
+                    : shownAlerts,
+                scope,
+                withdrawal.getDecidedAtMillis())
+            .mapEvents(event -> event.withUntil(timeMillis, false))
+            .withDrops(
+                withdrawal.drops()
+                    ? List.of(new Drop(scope, isByOperator, timeMillis, origin))
+                    : List.of());
     if (withdrawal.drops() && isByOperator) {
       return facts;
     }
@@ -186,15 +204,44 @@ public final class RequestFacts {
           case DROP -> Event.Type.DROP;
         };
     long statedMillis = withdrawal.timeMillis();
-    Event.Key key = new Event.Key(scope, type, withdrawal.alertKind(), statedMillis, 0);
+    Event.Key key =
+        new Event.Key(
+            scope, type, withdrawal.alertKind(), statedMillis, selectReach(withdrawal).ordinal());
     Event.Receipts receipts = createReceipts(withdrawal.receipt(), statedMillis);
     return facts.joinEvent(Event.createRemoval(key, withdrawal.source(), receipts, timeMillis));
   }
 
-  static List<Event> createDropEvents(Collection<AlertKind> shownAlerts, long timeMillis) {
-    return shownAlerts.stream()
+  /** Only a TAK device cancels with a stale mark. Another feed's is a sensor's end of track. */
+  private static Event.Reach selectReach(Request.Withdrawal withdrawal) {
+    if (withdrawal.drops() || withdrawal.source().isEmpty()) {
+      return Event.Reach.LEGACY;
+    }
+    return withdrawal.effect() == Request.Withdrawal.Effect.STALE_MARK
+            && withdrawal.receipt().channel() == Receipt.Channel.FEED
+        ? Event.Reach.NO_ALERTS
+        : Event.Reach.NAMED_OR_OWN_ALERTS;
+  }
+
+  private static TrackFacts createShownAlertFacts(
+      List<ShownAlert> alerts, Scope scope, long timeMillis) {
+    TrackFacts facts = TrackFacts.NONE;
+    for (ShownAlert alert : alerts) {
+      long contentHash = Event.Reach.SHOWN_ALERT.ordinal() + Math.max(0, alert.statedAtMillis());
+      Event.Key key =
+          new Event.Key(scope, Event.Type.OPERATOR_DROP, alert.kind(), timeMillis, contentHash);
+      String source = Scope.qualifySource(alert.source(), scope.trackId());
+      facts =
+          facts.joinEvent(
+              Event.createRemoval(key, source, new Event.Receipts(timeMillis, 0), timeMillis));
+    }
+    return facts;
+  }
+
+  static List<Event> createDropEvents(
+      Collection<AlertKind> shownKinds, Scope scope, long timeMillis) {
+    return shownKinds.stream()
         .sorted()
-        .map(kind -> new Event.Key(Scope.OWN, Event.Type.OPERATOR_DROP, kind, timeMillis, 0))
+        .map(kind -> new Event.Key(scope, Event.Type.OPERATOR_DROP, kind, timeMillis, 0))
         .map(key -> Event.createRemoval(key, "", new Event.Receipts(timeMillis, 0), timeMillis))
         .toList();
   }

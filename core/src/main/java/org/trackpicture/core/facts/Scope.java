@@ -45,7 +45,8 @@ public record Scope(@Interned String cluster, @Interned String trackId)
     return index < 0 ? source : source.substring(0, index);
   }
 
-  static String getAliasId(String source) {
+  /** Returns the alias for which {@code source} has stated something, or an empty text. */
+  public static String getAliasId(String source) {
     int index = source.indexOf(ALIAS_SEPARATOR);
     return index < 0 ? "" : source.substring(index + 1);
   }

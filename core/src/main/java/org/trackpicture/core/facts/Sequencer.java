@@ -11,7 +11,6 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ExpiryTime;
 import org.trackpicture.core.facts.PositionRules.Outcome;
 import org.trackpicture.core.facts.PositionRules.Verdict;
-import org.trackpicture.core.facts.ShardRecord.StoredKey;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.ownership.LogBatch;
 import org.trackpicture.core.ownership.ShardLog;
@@ -36,12 +35,6 @@ import org.trackpicture.core.track.TrackState;
  * and a changed view or position makes a version. Any other change is logged without one.
  */
 public final class Sequencer {
-  /** A shard that remembers this many keys refuses further ones, and forgets none early. */
-  private static final int MAX_KEY_COUNT = 32_768;
-
-  /** Sensors' names are refused sooner, so that they cannot block operators. */
-  private static final int MAX_KEY_COUNT_FOR_NAMES = 8_192;
-
   // Sending the tables again takes about 25 kbit/s.
   private static final int RESENT_RECORDS_PER_STEP = 50;
   private static final long RESEND_INTERVAL_MILLIS = 250;
@@ -58,6 +51,7 @@ public final class Sequencer {
   private final VersionWriter versions;
   private final TrackExpiry expiry;
   private final MergeSequencer merges;
+  private final RequestKeys keys;
   private final Interval resendInterval = new Interval();
   private Iterator<ShardRecord> unsentRecords = Collections.emptyIterator();
   private boolean isResending;
@@ -80,6 +74,7 @@ public final class Sequencer {
     versions.epoch = epoch;
     expiry = new TrackExpiry(settings, versions);
     merges = new MergeSequencer(settings, admission, versions);
+    keys = new RequestKeys(batch, admission);
   }
 
   public void setEpoch(int newEpoch, int clusterVersion) {
@@ -99,51 +94,28 @@ public final class Sequencer {
           ? overrideVersion(restoration.state(), held)
           : sequenceRestoration(restoration, held, clusterTimeMillis);
     }
-    return request instanceof Request.Dated dated && dated.operationId() != Request.NO_OPERATION_ID
-        ? sequenceWithKey(dated, held, clusterTimeMillis)
+    TrackState state = held;
+    return request instanceof Request.Dated dated
+        ? keys.sequenceOnce(
+            dated, clusterTimeMillis, next -> sequenceFacts(next, state, clusterTimeMillis))
         : sequenceFacts(request, held, clusterTimeMillis);
   }
 
-  /**
-   * A repetition of a request with an uncertain time gets a later one, so only its key shows that
-   * it is one. The key of a request with an exact time is not stored.
-   */
-  private Result sequenceWithKey(Request.Dated request, @Nullable TrackState held, long nowMillis) {
-    int keyCount = memberState.evictKeys(nowMillis);
-    StoredKey earlier = memberState.getKey(request.operationId());
-    if (earlier != null) {
-      return earlier.toResult();
+  private Result sequenceFacts(Request submitted, @Nullable TrackState before, long nowMillis) {
+    TrackState held = before;
+    if (held != null && held.isExpired() && TrackExpiry.hasAliases(held)) {
+      expiry.releaseAliases(held);
+      held = log.getTrack(held.id());
     }
-    if (request.uncertaintyMillis() == 0) {
-      return sequenceFacts(request, held, nowMillis);
+    if (held == null || !MergeTree.hasAliases(held.attributes().getMerges())) {
+      return sequenceTrackRequest(submitted, held, nowMillis);
     }
-    long lostUntilMillis = memberState.getFloors().keyMillis();
-    if (nowMillis - lostUntilMillis < MemberState.KEY_RETENTION_MILLIS) {
-      return Template.LOST_KEYS.createRefusal(RefusalReason.AMBIGUOUS_ORDER, lostUntilMillis);
-    }
-    if (keyCount
-        >= (request instanceof Request.Decision ? MAX_KEY_COUNT : MAX_KEY_COUNT_FOR_NAMES)) {
-      return Template.OPERATION_LIMIT.createRefusal(
-          RefusalReason.OVERLOADED, keyCount, MemberState.KEY_RETENTION_MILLIS);
-    }
-    Result result = sequenceFacts(request, held, nowMillis);
-    TrackState state = log.getTrack(request.trackId());
-    if (state != null && !(result instanceof Result.Refused)) {
-      batch.addRecord(
-          new StoredKey(
-              request.operationId(),
-              request.origin().decidedAtMillis(),
-              state.version(),
-              state.epoch(),
-              state.ownerId(),
-              result instanceof Result.Superseded,
-              result instanceof Result.Saved saved && saved.omitsPosition()));
-      batch.addBarrier();
-    }
-    return result;
+    Request request =
+        SharedDecisions.resolveAlias(submitted, held.attributes().facts().explicitFacts());
+    return sequenceTrackRequest(request, held, nowMillis);
   }
 
-  private Result sequenceFacts(Request request, @Nullable TrackState held, long nowMillis) {
+  private Result sequenceTrackRequest(Request request, @Nullable TrackState held, long nowMillis) {
     boolean isMerge = request instanceof Request.Merge || request instanceof Request.MergeStep;
     Request.Report report = admission.findReport(request, nowMillis);
     Result redirection = isMerge ? null : MergeRules.checkRoute(request, held);
@@ -167,6 +139,54 @@ public final class Sequencer {
     if (redirection != null && verdict.outcome() != Outcome.STARTS_TRACK) {
       return redirection;
     }
+    if (held == null || report == null || !MergeTree.hasAliases(held.attributes().getMerges())) {
+      return sequenceJudged(request, held, report, verdict, nowMillis);
+    }
+    String aliasId = Scope.getAliasId(report.source());
+    if (verdict.outcome() == Outcome.STARTS_TRACK && !aliasId.isEmpty()) {
+      merges.releaseAlias(held, aliasId);
+      return MergeRules.createRedirection("");
+    }
+    if (verdict.position() == null && verdict.outcome() != Outcome.STARTS_TRACK) {
+      admission.idPositions.addPosition(
+          held,
+          RequestFacts.createPosition(report, getEnteredAtMillis(request)),
+          verdict.outcome() == Outcome.KEEPS || report.isAlert());
+    }
+    Result result = sequenceJudged(request, held, report, verdict, nowMillis);
+    if (contradictsPosition(held, report, verdict)) {
+      merges.separateContradictingIds(
+          Objects.requireNonNull(log.getTrack(held.id())),
+          report.source(),
+          held.attributes().source());
+    }
+    return result;
+  }
+
+  /**
+   * The two can have any order in time, and an object of no known domain is at most an aircraft.
+   */
+  private boolean contradictsPosition(TrackState held, Request.Report report, Verdict verdict) {
+    Domain domain = held.attributes().domain();
+    return (verdict.outcome() != Outcome.MOVES || domain == Domain.UNKNOWN)
+        && !Kinematics.isReachable(
+            held,
+            domain == Domain.UNKNOWN ? Domain.AIR : domain,
+            report.observation(),
+            report.quality(),
+            precision)
+        && verdict.outcome() != Outcome.STARTS_TRACK
+        && !held.dropped()
+        && report.hasFix()
+        && held.observation().hasFix(held.attributes().quality());
+  }
+
+  private Result sequenceJudged(
+      Request request,
+      @Nullable TrackState held,
+      Request.@Nullable Report report,
+      Verdict verdict,
+      long nowMillis) {
     if (held != null && report != null) {
       Result ordinary =
           request instanceof Request.Report ? sequenceOrdinaryReport(held, report, verdict) : null;
@@ -178,7 +198,6 @@ public final class Sequencer {
               || (request instanceof Request.Facts submitted
                   && !submitted.facts().events().isEmpty());
       if (verdict.outcome() == Outcome.IMPLAUSIBLE && !hasEvent) {
-        merges.onImplausibleReport(held, report.source());
         return refuseAsImplausible(held, report.observation());
       }
     }
@@ -241,6 +260,8 @@ public final class Sequencer {
         || attributes.isAlert()
         || attributes.isWithdrawn()
         || attributes.isUnconfirmed()
+        || verdict.outcome() == Outcome.STARTS_TRACK
+        || admission.idPositions.isStoreDue(held.id(), report.source())
         || attributes.lineage().enteredAtMillis() != 0
         || !stored.isRepeatedBy(report, settings)
         || !stored.keepsSupport(held, report, settings)) {
@@ -267,20 +288,31 @@ public final class Sequencer {
 
   private Result joinRequest(
       Request request, @Nullable TrackState held, Verdict verdict, long nowMillis) {
-    TrackFacts heldFacts = batch.getFacts(held);
+    TrackFacts loggedFacts = batch.getFacts(held);
+    boolean startsTrack = verdict.outcome() == Outcome.STARTS_TRACK;
+    TrackFacts heldFacts =
+        held != null
+                && (startsTrack
+                    || held.dropped()
+                    || admission.idPositions.isStoreDue(held.id(), MergeRules.getSource(request)))
+            ? versions.storePositions(held, loggedFacts)
+            : loggedFacts;
     Admission.Admitted admitted =
         admission.admitRequest(request, held, heldFacts, verdict, nowMillis);
     TrackFacts facts = admitted == null ? heldFacts : heldFacts.joinFacts(admitted.facts());
-    boolean endsObject =
-        held != null && (held.isExpired() || verdict.outcome() == Outcome.STARTS_TRACK);
+    // The new object can have been observed before the last position of the earlier one.
+    if (startsTrack && admitted != null && admitted.facts().position() != null) {
+      facts = facts.withPosition(admitted.facts().position());
+    }
+    boolean endsObject = held != null && (held.isExpired() || startsTrack);
     facts = ImportAdmission.confineImport(request, heldFacts, facts, endsObject, nowMillis);
     if (facts.position() == null) {
       facts = facts.withPosition(createPlaceholder(facts));
     }
-    if (held != null && facts.equals(heldFacts)) {
+    if (held != null && facts.equals(loggedFacts)) {
       return held.toSuperseded();
     }
-    facts = FactLimits.limitFacts(MergedFacts.keepOwnPosition(heldFacts, facts), settings);
+    facts = versions.completeFacts(held, heldFacts, facts);
     TrackView view = TrackView.computeView(facts, settings);
     // Only a return or a later drop changes what a tombstone shows.
     if (held != null

@@ -38,33 +38,78 @@ final class TrackExpiry {
       } else if (isExpiredInFuture(track, clusterTimeMillis)) {
         versions.appendVersion(
             track, track.withAttributes(track.attributes().withExpiredAt(clusterTimeMillis)));
-      } else if (track.dropped()) {
+      } else if (track.dropped() && !endsMerge(track, expiryTime.getMillis(track))) {
         collectTombstone(track, clusterTimeMillis);
-      } else if (settings.isExpired(track, expiryTime.getMillis(track))) {
-        long expiredAtMillis = canPrecedeColdStart(track) ? clusterTimeMillis : 0;
-        versions.appendVersion(track, track.toExpired(expiredAtMillis));
+      } else if (track.isExpired() && hasAliases(track)) {
+        releaseAliases(track);
+      } else if (!track.dropped() && settings.isExpired(track, expiryTime.getMillis(track))) {
+        expireTrack(track, clusterTimeMillis);
       } else {
         long timeMillis = expiryTime.getMillis(track);
-        TrackFacts facts = batch.getFacts(track).expireAlerts(timeMillis);
-        facts = facts.joinFacts(expireMerges(track, timeMillis));
-        versions.showFacts(track, track, FactLimits.limitFacts(facts, settings));
+        TrackFacts facts = versions.storePositions(track, batch.getFacts(track));
+        versions.showEnding(
+            track,
+            facts,
+            MergeEndings.expireMerges(track, facts.expireAlerts(timeMillis), timeMillis, settings));
       }
     }
     return dueTracks.size() < MAX_TRACKS_PER_CALL;
   }
 
-  private TrackFacts expireMerges(TrackState track, long timeMillis) {
-    return track.attributes().getMerges().isEmpty()
-        ? TrackFacts.NONE
-        : MergeRules.expireMerges(
-            batch.getFacts(track), timeMillis - settings.getLifetimeMillis(track.attributes()));
+  /** A reversible expiry keeps the merges, until a request arrives. */
+  private void expireTrack(TrackState track, long clusterTimeMillis) {
+    if (canPrecedeColdStart(track)) {
+      versions.appendVersion(track, track.toExpired(clusterTimeMillis));
+    } else if (hasAliases(track)) {
+      releaseAliases(track);
+    } else {
+      versions.appendVersion(track, track.toExpired(0));
+    }
+  }
+
+  /**
+   * The aliases of an expired track fetch their facts. One with a longer validity is shown again.
+   */
+  void releaseAliases(TrackState track) {
+    TrackFacts facts = versions.storePositions(track, batch.getFacts(track));
+    versions.showEnding(track, facts, MergeEndings.releaseId(facts, ""), true);
+  }
+
+  /**
+   * An alias, and a track that is being separated, do not have the present facts of their aliases.
+   */
+  static boolean hasAliases(TrackState track) {
+    return MergeTree.hasAliases(track.attributes().getMerges()) && holdsAliasFacts(track);
+  }
+
+  private static boolean holdsAliasFacts(TrackState track) {
+    return track.attributes().findPrimaryId() == null
+        && !MergedFacts.isSeparating(track.attributes().facts().explicitFacts())
+        && track.attributes().getMerges().stream()
+            .anyMatch(merge -> !merge.aliasId().isEmpty() && merge.holdsFacts());
+  }
+
+  private boolean endsMerge(TrackState track, long timeMillis) {
+    if (track.attributes().getMerges().isEmpty()
+        || track.attributes().expiredAtMillis() != 0
+        || !holdsAliasFacts(track)) {
+      return false;
+    }
+    TrackFacts facts =
+        versions.admission.idPositions.peekPositions(track.id(), batch.getFacts(track));
+    return (track.isExpired() && hasAliases(track))
+        || !MergeEndings.expireMerges(track, facts, timeMillis, settings).equals(facts);
   }
 
   private boolean isDue(TrackState state, long clusterTimeMillis, ExpiryTime expiryTime) {
     long expiryMillis = expiryTime.getMillis(state);
+    if (endsMerge(state, expiryMillis)) {
+      return true;
+    }
     if (state.dropped()) {
       // A cancellation that made no version must still meet its alert.
       return (settings.isPastRetention(state, expiryMillis)
+              && (state.attributes().expiredAtMillis() != 0 || !hasAliases(state))
               && (state.isDroppedWithSource()
                   || batch.getFacts(state).getLastRemovalMillis()
                       < expiryMillis - settings.expiryMillis()))
@@ -72,7 +117,6 @@ final class TrackExpiry {
               && !expiryTime.equals(ExpiryTime.UNVERIFIED));
     }
     return settings.isExpired(state, expiryMillis)
-        || !expireMerges(state, expiryMillis).merges().isEmpty()
         || (state.attributes().isAlert()
             && state.attributes().alerts().stream()
                 .anyMatch(alert -> alert.validUntilMillis() < expiryMillis));
@@ -90,6 +134,7 @@ final class TrackExpiry {
             Math.max(endedAtMillis, facts.getLastRemovalMillis()),
             clusterTimeMillis - settings.expiryMillis());
     batch.collectTombstone(tombstone);
+    versions.admission.idPositions.removeTrack(tombstone.id());
     // A federate can share such a track again with an unchanged position.
     if (FederatedFacts.findUnsharingFederate(facts) == null) {
       batch.addRecord(new CollectedId(Hashes.hashText(tombstone.id()), endedAtMillis));

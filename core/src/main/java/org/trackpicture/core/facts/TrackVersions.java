@@ -58,7 +58,8 @@ public final class TrackVersions {
     boolean keepsFacts =
         held != null
             && view.equals(before.view())
-            && MergedFacts.removeOwnPositions(facts).merges().equals(before.getMerges())
+            && IdPositions.selectCarried(facts).merges().equals(before.getMerges())
+            && carriesLiveAlerts(before.facts().explicitFacts(), facts)
             && (position.enteredAtMillis() == 0
                 || position.enteredAtMillis() == before.lineage().enteredAtMillis())
             && (view.isLive() || facts.getDroppedAtMillis(Scope.OWN) == before.getDroppedAtMillis())
@@ -99,15 +100,46 @@ public final class TrackVersions {
   /** Omits the events that a newer one of the same kind has replaced, if the view permits. */
   private static StoredFacts selectCarriedFacts(
       TrackFacts allFacts, TrackView view, ClusterSettings settings) {
-    TrackFacts facts = MergedFacts.removeOwnPositions(allFacts);
+    TrackFacts facts = IdPositions.selectCarried(allFacts);
     List<Event> events = facts.events();
     if (events.isEmpty()) {
       return StoredFacts.fromFacts(facts);
     }
+    List<Event> liveAlerts = new AlertOrder(facts).getLiveAlerts();
     TrackFacts newest =
         facts.selectEvents(
-            event -> FactLimits.isShown(event, view) || FactLimits.isNewestOfKind(event, events));
+            event ->
+                FactLimits.isShown(event, view)
+                    || FactLimits.isNewestOfSource(
+                        event, liveAlerts.contains(event) ? liveAlerts : events));
+    TrackFacts brief =
+        newest.mapEvents(
+            event -> FactLimits.needsDetail(event, events, view) ? event : event.withDetail(""));
     return StoredFacts.fromFacts(
-        TrackView.computeView(newest, settings).equals(view) ? newest : facts);
+        TrackView.computeView(brief, settings).equals(view)
+                && liveAlerts.containsAll(new AlertOrder(newest).getLiveAlerts())
+            ? brief
+            : facts);
+  }
+
+  /**
+   * An operator's drop lists the alerts that a version carries, so each source's first one makes a
+   * version, even if it is not the newest of its kind.
+   */
+  private static boolean carriesLiveAlerts(TrackFacts carried, TrackFacts facts) {
+    if (facts.events().isEmpty()) {
+      return true;
+    }
+    List<Event> carriedAlerts = new AlertOrder(carried).getLiveAlerts();
+    return new AlertOrder(facts)
+        .getLiveAlerts().stream()
+            .allMatch(alert -> carriedAlerts.stream().anyMatch(other -> standsFor(other, alert)));
+  }
+
+  private static boolean standsFor(Event carried, Event alert) {
+    return carried.key().kind() == alert.key().kind()
+        && carried.key().scope().equals(alert.key().scope())
+        && carried.getStatedAtMillis() >= alert.getStatedAtMillis()
+        && carried.sharesSourceWith(alert);
   }
 }

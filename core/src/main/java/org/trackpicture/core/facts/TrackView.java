@@ -2,12 +2,15 @@ package org.trackpicture.core.facts;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.ShownAlert;
 
 /**
  * What a track's facts show, apart from its position. Expiry is not part of it.
@@ -62,7 +65,51 @@ public record TrackView(
             event ->
                 event.key().type() == Event.Type.STALE_MARK
                     && event.untilMillis() >= minMillis
-                    && !alertOrder.isCancellation(event));
+                    && !alertOrder.isCancellation(event)
+                    && marksWholeTrack(facts, event));
+  }
+
+  /**
+   * A sensor that ends its own id leaves the track to the other sensors, and a radar to its other
+   * numbers too.
+   */
+  private static boolean marksWholeTrack(TrackFacts facts, Event mark) {
+    String markedId = mark.key().scope().trackId();
+    return mark.getReach() == Event.Reach.LEGACY
+        || mark.sources().stream().anyMatch(source -> facts.getLastReportMillis(source) == 0)
+        || facts.sources().stream()
+            .filter(source -> !source.scope().trackId().equals(markedId))
+            .filter(
+                source -> source.lastReportAtMillis() > facts.getDroppedAtMillis(source.scope()))
+            .filter(
+                source ->
+                    mark.getReach() == Event.Reach.NO_ALERTS
+                        || !mark.getSourceNames().contains(Scope.getSourceName(source.source())))
+            .allMatch(source -> findStaleMarks(facts, source).findAny().isPresent());
+  }
+
+  /** Returns the stale marks of the id of {@code source} that cover its last report. */
+  static Stream<Event> findStaleMarks(TrackFacts facts, SourceFacts source) {
+    return facts.events().stream()
+        .filter(event -> event.key().type() == Event.Type.STALE_MARK)
+        .filter(mark -> mark.key().scope().equals(source.scope()))
+        .filter(mark -> mark.untilMillis() >= source.lastReportAtMillis());
+  }
+
+  /** Returns the alerts of every source that have not ended. The view shows one of each kind. */
+  public static List<ShownAlert> findLiveAlerts(TrackFacts facts) {
+    return new AlertOrder(facts)
+        .getLiveAlerts().stream()
+            .flatMap(
+                alert ->
+                    alert.getSourceNames().stream()
+                        .map(
+                            source ->
+                                new ShownAlert(
+                                    Objects.requireNonNull(alert.key().kind()),
+                                    source,
+                                    alert.getStatedAtMillis())))
+            .toList();
   }
 
   static Decisions selectAmendments(TrackFacts facts) {

@@ -13,7 +13,7 @@ final class VersionWriter {
   final PendingBatch batch;
   final TrackQuota quota;
   private final ClusterSettings settings;
-  private final Admission admission;
+  final Admission admission;
   private final int ownerId;
   int epoch;
 
@@ -57,6 +57,42 @@ final class VersionWriter {
     return appendVersion(held, contents);
   }
 
+  /** Returns the {@code facts} of {@code held} with the latest position of each merged id. */
+  TrackFacts storePositions(TrackState held, TrackFacts facts) {
+    return facts.merges().isEmpty()
+        ? facts
+        : admission.idPositions.storePositions(held.id(), facts);
+  }
+
+  /** Returns the facts to store, after a request has changed {@code before} into {@code next}. */
+  TrackFacts completeFacts(@Nullable TrackState held, TrackFacts before, TrackFacts next) {
+    TrackFacts facts = next;
+    if (held != null && MergeTree.hasAliases(facts.merges())) {
+      facts = IdPositions.keepReplacedPosition(before, facts);
+      MergeState contradicted = MergeChecks.findContradictedMerge(facts, settings);
+      while (contradicted != null) {
+        facts = MergeEndings.separateObjects(storePositions(held, facts), contradicted);
+        contradicted = MergeChecks.findContradictedMerge(facts, settings);
+      }
+    }
+    if (admission.isLegacy()) {
+      facts = LegacyRules.convertFacts(held == null ? facts : LegacyRules.keepTime(facts, held));
+    }
+    return FactLimits.limitFacts(facts, settings);
+  }
+
+  /** Appends a version in which the owner has ended merges or alerts. An expired track stays so. */
+  void showEnding(TrackState held, TrackFacts before, TrackFacts ended) {
+    showEnding(held, before, ended, held.isExpired());
+  }
+
+  void showEnding(TrackState held, TrackFacts before, TrackFacts ended, boolean isExpired) {
+    TrackFacts facts = completeFacts(held, before, ended);
+    TrackState contents = TrackVersions.createContents(held.id(), held, facts, settings);
+    batch.setFacts(contents, facts);
+    appendVersion(held, contents.withDropped(contents.dropped() || isExpired));
+  }
+
   /** The track shows what its tombstone has joined meanwhile. */
   void reverseExpiry(TrackState held, long clusterTimeMillis) {
     showFacts(held, settings.resolveExpiry(held, clusterTimeMillis), batch.getFacts(held));
@@ -73,6 +109,7 @@ final class VersionWriter {
     return appendVersion(held, contents, held == null ? 0 : held.version());
   }
 
+  @SuppressWarnings("ReferenceEquality")
   Result appendVersion(@Nullable TrackState held, TrackState contents, long replacedVersion) {
     // A replica may have collected the tombstone already, and then ignores versions up to the
     // floor.
@@ -93,6 +130,9 @@ final class VersionWriter {
       admission.positionRules.onDropped(state.id());
     }
     if (held != null) {
+      if (held.attributes().getMerges() != state.attributes().getMerges()) {
+        admission.idPositions.retainIds(state);
+      }
       quota.onUpdated(held, state);
     }
     admission.echoes.onVersion(held, state);

@@ -7,11 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.facts.Claim;
+import org.trackpicture.core.facts.MergedFacts;
+import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.TimeBase;
@@ -180,7 +183,7 @@ final class Exporter {
             ? ExportedTrack.createRetraction(id)
             : sent != null && isMove(sent.state(), state)
                 ? rules.selectMove(state, sent.track())
-                : rules.selectExport(state);
+                : keepTime(rules.selectExport(state), state, sent);
     boolean isSupported = track.statement().isSupported();
     if (!reservedIds.remove(id)
         && sent == null
@@ -208,6 +211,21 @@ final class Exporter {
     if (state.dropped()) {
       sentTombstoneIds.add(id);
     }
+  }
+
+  /**
+   * The end of a merge can return a track to an earlier position, which an importer would take for
+   * that of a gateway that lags, and ignore.
+   */
+  private static ExportedTrack keepTime(
+      ExportedTrack track, TrackState state, @Nullable Sent sent) {
+    Position position = track.position();
+    if (sent == null || position == null || !MergedFacts.canStepBack(sent.state(), state)) {
+      return track;
+    }
+    long sentTime =
+        Objects.requireNonNullElse(sent.track().position(), position).observation().time();
+    return new ExportedTrack(state.id(), track.statement(), position.toUndatedAt(sentTime));
   }
 
   private static boolean isMove(TrackState earlier, TrackState state) {

@@ -10,38 +10,19 @@ public final class AliasRequests {
   private AliasRequests() {}
 
   /**
-   * Returns {@code request} as the track {@code targetId} takes it. What a source states keeps its
-   * id, and what an operator decides applies to the whole merged track.
+   * Returns {@code request} as the track {@code targetId} takes it. Its source or its operator gets
+   * the id that it has named.
    */
   public static Request moveRequest(Request request, String targetId) {
     String aliasId = request.trackId();
     if (aliasId.equals(targetId)) {
       return request;
     }
-    if (request instanceof Request.Drop drop) {
-      return new Request.Drop(
-          targetId,
-          drop.operationId(),
-          drop.origin(),
-          drop.uncertaintyMillis(),
-          drop.shownAlerts());
-    }
     if (request instanceof Request.Report report) {
-      return moveReport(report, targetId, Scope.qualifySource(report.source(), aliasId));
+      return report.moveTo(targetId, Scope.qualifySource(report.source(), aliasId));
     }
-    if (request instanceof Request.ManualEntry entry) {
-      return new Request.ManualEntry(
-          entry.operationId(),
-          entry.origin(),
-          entry.uncertaintyMillis(),
-          moveReport(entry.report(), targetId, entry.report().source()));
-    }
-    if (request instanceof Request.Naming naming) {
-      Origin origin =
-          new Origin(
-              Scope.qualifySource(naming.source(), aliasId), naming.origin().decidedAtMillis());
-      return new Request.Naming(
-          targetId, naming.operationId(), origin, naming.uncertaintyMillis(), naming.label());
+    if (request instanceof Request.Dated dated && !(request instanceof Request.Merge)) {
+      return moveDatedRequest(dated, targetId).withAliasId(aliasId);
     }
     if (request instanceof Request.Withdrawal withdrawal) {
       return new Request.Withdrawal(
@@ -51,18 +32,8 @@ public final class AliasRequests {
           withdrawal.effect(),
           withdrawal.alertKind(),
           withdrawal.receipt(),
-          withdrawal.exclusiveSource());
-    }
-    if (request instanceof Request.Amendment amendment) {
-      return new Request.Amendment(
-          targetId,
-          amendment.operationId(),
-          amendment.origin(),
-          amendment.uncertaintyMillis(),
-          amendment.setsAffiliation(),
-          amendment.affiliation(),
-          amendment.setsLabel(),
-          amendment.label());
+          withdrawal.exclusiveSource(),
+          withdrawal.shownAlerts());
     }
     return request instanceof Request.Facts submitted
         ? new Request.Facts(
@@ -72,14 +43,31 @@ public final class AliasRequests {
         : request;
   }
 
-  private static Request.Report moveReport(Request.Report report, String trackId, String source) {
-    return new Request.Report(
-        trackId,
-        report.observation(),
-        source,
-        report.description(),
-        report.quality(),
-        report.offsetMillis(),
-        report.receipt());
+  private static Request.Dated moveDatedRequest(Request.Dated request, String targetId) {
+    long operationId = request.operationId();
+    Origin origin = request.origin();
+    long uncertaintyMillis = request.uncertaintyMillis();
+    if (request instanceof Request.Drop drop) {
+      return new Request.Drop(
+          targetId, operationId, origin, uncertaintyMillis, drop.shownKinds(), drop.shownAlerts());
+    }
+    if (request instanceof Request.ManualEntry entry) {
+      Request.Report report = entry.report();
+      return new Request.ManualEntry(
+          operationId, origin, uncertaintyMillis, report.moveTo(targetId, report.source()));
+    }
+    if (request instanceof Request.Naming naming) {
+      return new Request.Naming(targetId, operationId, origin, uncertaintyMillis, naming.label());
+    }
+    Request.Amendment amendment = (Request.Amendment) request;
+    return new Request.Amendment(
+        targetId,
+        operationId,
+        origin,
+        uncertaintyMillis,
+        amendment.setsAffiliation(),
+        amendment.affiliation(),
+        amendment.setsLabel(),
+        amendment.label());
   }
 }

@@ -3,8 +3,10 @@ package org.trackpicture.core.merge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterVersions;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.facts.LegacyRules;
 import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.host.Clock;
@@ -12,17 +14,39 @@ import org.trackpicture.core.ingress.Ingress;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.ShownAlert;
 import org.trackpicture.core.track.TrackState;
 
 /**
  * Submits each request for an alias to its primary. The post's picture gives the first target, and
  * an owner that knows better names the next one in its refusal.
  */
-public record AliasRouter(
-    Clock clock, ClusterSettings settings, MergeIndex index, Ingress ingress) {
+public final class AliasRouter {
   private static final int MAX_ATTEMPT_COUNT = 5;
 
   private record Attempt(String clientId, long deadlineMillis, int number) {}
+
+  private final Clock clock;
+  private final ClusterSettings settings;
+  private final ClusterView view;
+  private final MergeIndex index;
+  private final Ingress ingress;
+  private final PendingMerges pendingMerges;
+
+  public AliasRouter(
+      Clock clock, ClusterSettings settings, ClusterView view, MergeIndex index, Ingress ingress) {
+    this.clock = clock;
+    this.settings = settings;
+    this.view = view;
+    this.index = index;
+    this.ingress = ingress;
+    pendingMerges = new PendingMerges(settings, index);
+  }
+
+  /** {@code nowMillis} is monotonic. */
+  public void runDueTasks(long nowMillis) {
+    pendingMerges.runDueTasks(nowMillis);
+  }
 
   /** As {@link Ingress#submitRequests(String, long, List, Consumer)}. */
   public void submitRequests(
@@ -33,9 +57,9 @@ public record AliasRouter(
     if (requests.size() == 1
         && requests.get(0) instanceof Request.Merge merge
         && !merge.separates()) {
-      String detail = findObstacle(merge);
-      if (detail != null) {
-        onResults.accept(List.of(new Result.Refused(RefusalReason.INVALID, detail)));
+      Result refusal = pendingMerges.checkMerge(merge);
+      if (refusal != null) {
+        onResults.accept(List.of(refusal));
         return;
       }
     }
@@ -46,26 +70,15 @@ public record AliasRouter(
         onResults);
   }
 
-  /** The owner of the alias does not know the primary. */
-  private @Nullable String findObstacle(Request.Merge merge) {
-    TrackState primary = index.findTrack(index.resolveId(merge.otherId()));
-    TrackState alias = index.findTrack(index.resolveId(merge.trackId()));
-    if (primary == null || (primary.dropped() && primary.attributes().findPrimaryId() == null)) {
-      return "the picture has no track " + merge.otherId();
-    }
-    return alias != null && alias.attributes().isExercise() != primary.attributes().isExercise()
-        ? "only one of " + merge.trackId() + " and " + merge.otherId() + " is an exercise"
-        : null;
-  }
-
   /**
-   * Only the owner of an alias knows whether its id was reused, or has just been separated. A
-   * primary redirects a source's request for such an id, but cannot tell for which id a decision
-   * was made.
+   * Only the owner of an alias knows whether its id was reused or has just been separated, and
+   * whether a key is a repetition.
    */
   private String findTargetId(Request request) {
     return !index.hasAliases()
             || request instanceof Request.Decision
+            || (request instanceof Request.Dated dated
+                && dated.operationId() != Request.NO_OPERATION_ID)
             || (request instanceof Request.Withdrawal withdrawal && withdrawal.source().isEmpty())
             || (request instanceof Request.Report report && report.quality().startsTrack())
             || (request instanceof Request.Facts submitted
@@ -84,57 +97,93 @@ public record AliasRouter(
         attempt.clientId(),
         attempt.deadlineMillis() - clock.getMonotonicMillis(),
         sent,
-        answers -> {
-          List<Result> results = new ArrayList<>(answers);
-          List<Integer> retriedIndexes = new ArrayList<>();
-          List<Request> retries = new ArrayList<>();
-          for (int position = 0; position < results.size(); position++) {
-            Request request = requests.get(position);
-            String sentId = sent.get(position).trackId();
-            String targetId =
-                results.get(position) instanceof Result.Refused refused
-                    ? refused.findRedirection()
-                    : null;
-            if (targetId == null) {
-              if (!sentId.equals(request.trackId())) {
-                results.set(position, results.get(position).withPrimaryId(sentId));
-              }
-            } else if (attempt.number() == MAX_ATTEMPT_COUNT
-                || clock.getMonotonicMillis() >= attempt.deadlineMillis()) {
-              String detail = "track_id " + request.trackId() + " is being merged or separated";
-              results.set(position, new Result.Refused(RefusalReason.RECOVERING, detail));
-            } else {
-              retriedIndexes.add(position);
-              retries.add(
-                  redirectRequest(
-                      request instanceof Request.Merge ? sent.get(position) : request,
-                      targetId.isEmpty() ? request.trackId() : targetId));
-            }
+        answers -> onAnswers(attempt, requests, sent, answers, onResults));
+  }
+
+  private void onAnswers(
+      Attempt attempt,
+      List<Request> requests,
+      List<Request> sent,
+      List<Result> answers,
+      Consumer<List<Result>> onResults) {
+    List<Result> results = new ArrayList<>(answers);
+    List<Integer> retriedIndexes = new ArrayList<>();
+    List<Request> retriedRequests = new ArrayList<>();
+    List<Request> retries = new ArrayList<>();
+    for (int position = 0; position < results.size(); position++) {
+      Request request = requests.get(position);
+      Result result = results.get(position);
+      String sentId = sent.get(position).trackId();
+      String targetId = result instanceof Result.Refused refused ? refused.findRedirection() : null;
+      if (targetId == null) {
+        results.set(
+            position, sentId.equals(request.trackId()) ? result : result.withPrimaryId(sentId));
+      } else if (attempt.number() == MAX_ATTEMPT_COUNT
+          || clock.getMonotonicMillis() >= attempt.deadlineMillis()) {
+        String detail = "track_id " + request.trackId() + " is being merged or separated";
+        results.set(position, new Result.Refused(RefusalReason.RECOVERING, detail));
+      } else {
+        Request retried = request instanceof Request.Merge ? sent.get(position) : request;
+        retriedIndexes.add(position);
+        retriedRequests.add(withFirstTime(request, result));
+        retries.add(
+            redirectRequest(
+                withFirstTime(retried, result), selectNextId(attempt, request, targetId)));
+      }
+    }
+    if (retries.isEmpty()) {
+      completeAttempt(attempt, sent, results, onResults);
+      return;
+    }
+    submitAttempt(
+        new Attempt(attempt.clientId(), attempt.deadlineMillis(), attempt.number() + 1),
+        retriedRequests,
+        retries,
+        retried -> {
+          for (int position = 0; position < retried.size(); position++) {
+            long firstMillis = answers.get(retriedIndexes.get(position)).firstDecidedAtMillis();
+            Result result = retried.get(position);
+            results.set(
+                retriedIndexes.get(position),
+                firstMillis == 0 ? result : result.withFirstDecidedAt(firstMillis));
           }
-          if (retries.isEmpty()) {
-            onResults.accept(results);
-            return;
-          }
-          submitAttempt(
-              new Attempt(attempt.clientId(), attempt.deadlineMillis(), attempt.number() + 1),
-              retriedIndexes.stream().map(requests::get).toList(),
-              retries,
-              retried -> {
-                for (int position = 0; position < retried.size(); position++) {
-                  results.set(retriedIndexes.get(position), retried.get(position));
-                }
-                onResults.accept(results);
-              });
+          onResults.accept(results);
         });
   }
 
-  /** Also adds to an operator's request what this post shows. */
-  private Request redirectRequest(Request request, String targetId) {
-    Request moved = AliasRequests.moveRequest(request, targetId);
-    if (moved instanceof Request.Drop drop) {
-      TrackState shown = index.findTrack(targetId);
-      return shown == null ? drop : drop.addShownAlerts(shown.attributes().alerts());
+  /** Each attempt takes two round trips, so the third skips the rest of a chain of merges. */
+  private String selectNextId(Attempt attempt, Request request, String targetId) {
+    if (targetId.isEmpty()) {
+      return request.trackId();
     }
+    return attempt.number() == 2 && !(request instanceof Request.Merge)
+        ? index.resolveId(targetId)
+        : targetId;
+  }
+
+  /** A repetition goes on with the time of its first attempt, and so replaces no later decision. */
+  private static Request withFirstTime(Request request, Result redirection) {
+    return request instanceof Request.Dated dated && redirection.firstDecidedAtMillis() != 0
+        ? dated.withTime(redirection.firstDecidedAtMillis())
+        : request;
+  }
+
+  private void completeAttempt(
+      Attempt attempt, List<Request> sent, List<Result> results, Consumer<List<Result>> onResults) {
+    if (sent.size() == 1
+        && sent.get(0) instanceof Request.Merge merge
+        && !merge.separates()
+        && !merge.isAutomatic()
+        && results.get(0) instanceof Result.Saved saved) {
+      pendingMerges.awaitAcceptance(
+          merge, saved, attempt.deadlineMillis(), result -> onResults.accept(List.of(result)));
+    } else {
+      onResults.accept(results);
+    }
+  }
+
+  /** Also adds to an operator's request what this post has shown. */
+  private Request redirectRequest(Request request, String targetId) {
     if (request instanceof Request.Merge merge) {
       return new Request.Merge(
           targetId,
@@ -144,7 +193,35 @@ public record AliasRouter(
           merge.otherId(),
           merge.separates() ? findAliasFacts(targetId) : TrackFacts.NONE);
     }
-    return moved;
+    Request moved = AliasRequests.moveRequest(request, targetId);
+    if (moved instanceof Request.Report) {
+      return moved;
+    }
+    if (moved instanceof Request.Drop drop) {
+      long timeMillis = drop.origin().decidedAtMillis() + drop.uncertaintyMillis();
+      moved =
+          drop.withShownAlerts(
+              addShownAlerts(drop.shownAlerts(), request.trackId(), targetId, timeMillis));
+    } else if (moved instanceof Request.Withdrawal withdrawal && withdrawal.shownAlerts() != null) {
+      moved =
+          withdrawal.withShownAlerts(
+              addShownAlerts(
+                  withdrawal.shownAlerts(),
+                  request.trackId(),
+                  targetId,
+                  withdrawal.getDecidedAtMillis()));
+    }
+    return view.getRoster().clusterVersion() < ClusterVersions.V8
+        ? LegacyRules.convertRequest(moved)
+        : moved;
+  }
+
+  private List<ShownAlert> addShownAlerts(
+      List<ShownAlert> listed, String trackId, String targetId, long timeMillis) {
+    List<ShownAlert> alerts = new ArrayList<>(listed);
+    alerts.addAll(index.shownAlerts.findAlerts(trackId, timeMillis));
+    alerts.addAll(index.shownAlerts.findAlerts(targetId, timeMillis));
+    return alerts;
   }
 
   /** With these, a separated alias returns at once with its present position and alerts. */

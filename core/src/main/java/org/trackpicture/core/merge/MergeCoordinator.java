@@ -2,6 +2,8 @@ package org.trackpicture.core.merge;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -36,7 +38,11 @@ public final class MergeCoordinator {
   /** An automatic merge of two ids starts at most this often. */
   private static final long AUTOMATIC_INTERVAL_MILLIS = 30_000;
 
+  /** The steps of operators' merges and separations are exempt. */
   private static final int MAX_PENDING_COUNT = 1_000;
+
+  /** Gives those steps their own share of an overloaded link. No credential's name has a colon. */
+  private static final String OPERATOR_CLIENT_ID = "merges:operators";
 
   private final ClusterSettings settings;
   private final ClusterView view;
@@ -45,6 +51,9 @@ public final class MergeCoordinator {
   private final IntPredicate isOwnShard;
   private final Interval refreshInterval = new Interval();
   private final Set<Request> pendingRequests = new HashSet<>();
+
+  /** The ids whose next automatic step waits for room among the pending requests, oldest first. */
+  private final Set<String> waitingIds = new LinkedHashSet<>();
 
   public MergeCoordinator(
       ClusterSettings settings,
@@ -64,23 +73,45 @@ public final class MergeCoordinator {
     if (refreshInterval.isDue(nowMillis, REFRESH_INTERVAL_MILLIS)) {
       index.refreshCandidates();
     }
-    List<Request> requests = new ArrayList<>();
+    List<Request> operatorSteps = new ArrayList<>();
     for (String trackId : index.takeChangedIds()) {
-      TrackState track =
-          isOwnShard.test(settings.shardMap().getShard(trackId)) ? index.findTrack(trackId) : null;
-      Request request = track == null ? null : findNextRequest(track);
-      if (request != null) {
-        requests.add(request);
+      TrackState track = findOwnTrack(trackId);
+      if (track != null && hasOperatorDecision(track)) {
+        addNextRequest(track, operatorSteps);
+      } else if (track != null) {
+        waitingIds.add(trackId);
       }
     }
-    submitRequests(requests);
+    submitRequests(OPERATOR_CLIENT_ID, operatorSteps);
+    List<Request> requests = new ArrayList<>();
+    Iterator<String> waiting = waitingIds.iterator();
+    while (waiting.hasNext() && pendingRequests.size() < MAX_PENDING_COUNT) {
+      addNextRequest(findOwnTrack(waiting.next()), requests);
+      waiting.remove();
+    }
+    submitRequests("", requests);
   }
 
-  private void submitRequests(List<Request> requests) {
-    requests.removeIf(
-        request -> pendingRequests.size() >= MAX_PENDING_COUNT || !pendingRequests.add(request));
+  private @Nullable TrackState findOwnTrack(String trackId) {
+    return isOwnShard.test(settings.shardMap().getShard(trackId)) ? index.findTrack(trackId) : null;
+  }
+
+  private static boolean hasOperatorDecision(TrackState track) {
+    return track.attributes().getMerges().stream()
+        .anyMatch(merge -> merge.aliasId().isEmpty() && !merge.origin().operator().isEmpty());
+  }
+
+  private void addNextRequest(@Nullable TrackState track, List<Request> requests) {
+    Request request = track == null ? null : findNextRequest(track);
+    if (request != null && pendingRequests.add(request)) {
+      requests.add(request);
+    }
+  }
+
+  private void submitRequests(String clientId, List<Request> requests) {
     if (!requests.isEmpty()) {
-      ingress.submitRequests(requests, results -> onResults(requests, results));
+      ingress.submitRequests(
+          clientId, Ingress.TIMEOUT_MILLIS, requests, results -> onResults(requests, results));
     }
   }
 
@@ -121,22 +152,18 @@ public final class MergeCoordinator {
   }
 
   private @Nullable Request findNextStep(TrackState alias, MergeState merge) {
-    // A primary that is being separated from its own primary takes new aliases itself.
-    TrackState named = index.findTrack(merge.primaryId());
-    boolean isShown = named != null && !named.dropped() && merge.isActive();
-    String primaryId = isShown ? merge.primaryId() : index.resolveId(merge.primaryId());
-    TrackState primary = index.findTrack(primaryId);
-    MergeState held =
-        primary == null
-            ? null
-            : MergedFacts.findCopy(
-                primary.attributes().facts().facts(), merge.moveMerge(alias.id(), primaryId));
-    MergeState copy = held == null ? null : held.moveMerge(primaryId, alias.id());
+    TrackState primary = index.findPrimary(merge);
+    String primaryId = primary == null ? index.resolveId(merge.primaryId()) : primary.id();
+    MergeState copy = MergeIndex.findCopy(primary, alias.id(), merge);
     if (primary != null
         && copy != null
         && copy.startedAtMillis() == merge.startedAtMillis()
         && !copy.isActive()
         && merge.phase() != Phase.SEPARATED) {
+      // Such a primary first fetches the facts of its aliases from its own former primary.
+      if (MergedFacts.isSeparating(primary.attributes().facts().explicitFacts())) {
+        return null;
+      }
       return new Request.MergeStep(
           alias.id(),
           merge.withPhase(Phase.SEPARATED),

@@ -11,7 +11,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.MergeChecks;
 import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.host.Clock;
@@ -22,8 +24,8 @@ import org.trackpicture.core.track.TrackState;
 
 /** Finds the merged ids and the ids with equal aircraft addresses among a post's saved tracks. */
 public final class MergeIndex implements PictureListener {
-  /** More ids than this share an address only by an error. */
-  private static final int MAX_TWIN_COUNT = 8;
+  /** More ids than fit into one track share an address only by an error. */
+  private static final int MAX_TWIN_COUNT = MergeChecks.MAX_ALIAS_COUNT + 1;
 
   /** What one track adds to the index. {@code address} is empty if it has none. */
   private record Entry(List<MergeState> merges, List<String> aliasIds, String address) {
@@ -33,6 +35,7 @@ public final class MergeIndex implements PictureListener {
   /** An alias's tombstone that waits for the version of its primary that lists it. */
   private record Held(TrackState tombstone, String primaryId, long deadlineMillis) {}
 
+  final ShownAlerts shownAlerts;
   private final Clock clock;
   private final Map<String, Held> heldById = new LinkedHashMap<>();
 
@@ -57,8 +60,12 @@ public final class MergeIndex implements PictureListener {
    * Passes each state on to {@code listener}. {@code findTrack} returns an id's newest saved state.
    */
   public MergeIndex(
-      Clock clock, PictureListener listener, Function<String, @Nullable TrackState> findTrack) {
+      Clock clock,
+      LongSupplier clusterTimeMillis,
+      PictureListener listener,
+      Function<String, @Nullable TrackState> findTrack) {
     this.clock = clock;
+    shownAlerts = new ShownAlerts(clusterTimeMillis);
     this.listener = listener;
     this.findTrack = findTrack;
   }
@@ -144,6 +151,7 @@ public final class MergeIndex implements PictureListener {
   }
 
   private void indexState(TrackState state) {
+    shownAlerts.onTrack(state);
     Attributes attributes = state.attributes();
     List<MergeState> merges = attributes.getMerges();
     String address = state.dropped() ? null : attributes.values().icaoAddress();
@@ -194,6 +202,29 @@ public final class MergeIndex implements PictureListener {
     return findTrack.apply(trackId);
   }
 
+  /** Returns the track that has the primary's copy of an alias's {@code merge}, or null. */
+  @Nullable TrackState findPrimary(MergeState merge) {
+    // A primary that is being separated from its own primary takes new aliases itself.
+    TrackState named = findTrack(merge.primaryId());
+    return named != null && !named.dropped() && merge.isActive()
+        ? named
+        : findTrack(resolveId(merge.primaryId()));
+  }
+
+  /**
+   * Returns the copy that {@code primary} has of {@code merge}, as {@code aliasId} would hold it.
+   */
+  static @Nullable MergeState findCopy(
+      @Nullable TrackState primary, String aliasId, MergeState merge) {
+    if (primary == null) {
+      return null;
+    }
+    MergeState copy =
+        MergedFacts.findCopy(
+            primary.attributes().facts().explicitFacts(), merge.moveMerge(aliasId, primary.id()));
+    return copy == null ? null : copy.moveMerge(primary.id(), aliasId);
+  }
+
   boolean hasAliases() {
     return !primaryIdsByAlias.isEmpty();
   }
@@ -225,6 +256,7 @@ public final class MergeIndex implements PictureListener {
     List.copyOf(heldById.values()).stream()
         .filter(held -> held.deadlineMillis() <= clock.getMonotonicMillis())
         .forEach(held -> releaseTombstone(held.tombstone().id()));
+    shownAlerts.removeTracks(trackId -> findTrack(trackId) == null);
     for (String trackId : List.copyOf(candidateIds)) {
       if (findTrack(trackId) == null) {
         setEntry(trackId, Entry.NONE);

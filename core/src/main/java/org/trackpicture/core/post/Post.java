@@ -141,8 +141,9 @@ public final class Post {
             this::onAcceptance);
     consensus.setRosterConflictListener(host.listener()::onConflictingRoster);
     ingress = new Ingress(clock, random, settings, links, messenger, localPost, membership);
-    MergeIndex mergeIndex = new MergeIndex(clock, host.listener(), this::findTrack);
-    aliasRouter = new AliasRouter(clock, settings, mergeIndex, ingress);
+    MergeIndex mergeIndex =
+        new MergeIndex(clock, membership::getClusterTimeMillis, host.listener(), this::findTrack);
+    aliasRouter = new AliasRouter(clock, settings, membership, mergeIndex, ingress);
     mergeCoordinator =
         new MergeCoordinator(
             settings, membership, mergeIndex, ingress, shard -> getSequencingEpoch(shard) != 0);
@@ -301,6 +302,7 @@ public final class Post {
       writeCheckpointIfDue();
     }
     mergeCoordinator.runDueTasks(nowMillis);
+    aliasRouter.runDueTasks(nowMillis);
     federation.runDueTasks();
     ingress.runDueTasks();
     unsavedFacts.runDueTasks();

@@ -47,6 +47,20 @@ public record Decisions(
         label == null && labelOrigin.operator().isEmpty());
   }
 
+  /** Returns the values that are set, without the clearings. */
+  public Decisions removeClearings() {
+    return replaceValues(NONE, affiliation == null, label == null);
+  }
+
+  /** Returns what operators have set or cleared from {@code timeMillis} on. */
+  public Decisions selectSince(long timeMillis) {
+    return removeOwnersClearing()
+        .replaceValues(
+            NONE,
+            affiliationOrigin.decidedAtMillis() < timeMillis,
+            labelOrigin.decidedAtMillis() < timeMillis);
+  }
+
   /** Takes each amended value from {@code other} if it was decided later. It is commutative. */
   public Decisions mergeAmendments(Decisions other) {
     return replaceValues(

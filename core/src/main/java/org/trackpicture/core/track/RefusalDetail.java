@@ -52,7 +52,9 @@ public record RefusalDetail(Template template, List<@Signed Long> values, String
     /**
      * The text is the id that takes the request, or empty for the id that its client has stated.
      */
-    REDIRECTION(0, "the track_id is being merged or separated");
+    REDIRECTION(0, "the track_id is being merged or separated"),
+    /** A {@link #REDIRECTION} of a repetition, with the time of the request's first attempt. */
+    DATED_REDIRECTION(1, "the track_id is being merged or separated");
 
     private final int valueCount;
     private final String format;

@@ -4,8 +4,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.MergeState;
+import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.core.wire.OneOf;
@@ -115,6 +117,11 @@ public sealed interface Request {
           trackId, observation, source, description, newQuality, offsetMillis, receipt);
     }
 
+    public Report moveTo(String newTrackId, String newSource) {
+      return new Report(
+          newTrackId, observation, newSource, description, quality, offsetMillis, receipt);
+    }
+
     public boolean hasFix() {
       return observation.hasFix(quality);
     }
@@ -137,6 +144,19 @@ public sealed interface Request {
 
     /** Returns how much later than the time of its origin the request can have been made. */
     long uncertaintyMillis();
+
+    Dated withOrigin(Origin newOrigin, long newUncertaintyMillis);
+
+    /** Returns this request with the exact time {@code timeMillis}. */
+    default Dated withTime(long timeMillis) {
+      return withOrigin(new Origin(origin().operator(), timeMillis), 0);
+    }
+
+    /** Returns this request as one that was made for {@code aliasId}, or else for its track. */
+    default Dated withAliasId(String aliasId) {
+      String operator = Scope.qualifySource(origin().operator(), aliasId);
+      return withOrigin(new Origin(operator, origin().decidedAtMillis()), uncertaintyMillis());
+    }
   }
 
   /**
@@ -156,16 +176,22 @@ public sealed interface Request {
     public String source() {
       return origin.operator();
     }
+
+    @Override
+    public Naming withOrigin(Origin newOrigin, long newUncertaintyMillis) {
+      return new Naming(trackId, operationId, newOrigin, newUncertaintyMillis, label);
+    }
   }
 
   /**
    * A deletion at {@code timeMillis} by the clock of {@code source}, which is empty for cluster
    * time. Its time makes it idempotent.
    *
-   * @param alertKind the only kind of alert that it ends, or null for those that its source has
-   *     raised
+   * @param alertKind the only kind of alert that it ends, or null for the alerts that its source
+   *     has raised
    * @param exclusiveSource unless it is empty, the request applies only to a live track that
    *     belongs only to this source
+   * @param shownAlerts null unless it is an operator's and names no kind. It then ends these too.
    */
   record Withdrawal(
       String trackId,
@@ -174,7 +200,8 @@ public sealed interface Request {
       Effect effect,
       @Nullable AlertKind alertKind,
       Receipt receipt,
-      String exclusiveSource)
+      String exclusiveSource,
+      @Nullable List<ShownAlert> shownAlerts)
       implements Request {
     /** Ordinals are part of the wire format. */
     public enum Effect {
@@ -183,6 +210,17 @@ public sealed interface Request {
       /** Only ends an alert. */
       CANCELLATION,
       DROP
+    }
+
+    public Withdrawal(
+        String trackId,
+        String source,
+        long timeMillis,
+        Effect effect,
+        @Nullable AlertKind alertKind,
+        Receipt receipt,
+        String exclusiveSource) {
+      this(trackId, source, timeMillis, effect, alertKind, receipt, exclusiveSource, null);
     }
 
     public Withdrawal(String trackId, String source, long timeMillis, boolean drops) {
@@ -217,7 +255,31 @@ public sealed interface Request {
 
     public Withdrawal withReceipt(Receipt newReceipt) {
       return new Withdrawal(
-          trackId, source, timeMillis, effect, alertKind, newReceipt, exclusiveSource);
+          trackId, source, timeMillis, effect, alertKind, newReceipt, exclusiveSource, shownAlerts);
+    }
+
+    /**
+     * Returns this withdrawal as an operator's, to which its post adds the alerts that it shows.
+     */
+    public Withdrawal toOperatorRequest() {
+      return alertKind == null ? withShownAlerts(List.of()) : this;
+    }
+
+    public Withdrawal withShownAlerts(@Nullable List<ShownAlert> alerts) {
+      return new Withdrawal(
+          trackId,
+          source,
+          timeMillis,
+          effect,
+          alertKind,
+          receipt,
+          exclusiveSource,
+          alerts == null ? null : ShownAlert.sortAlerts(alerts));
+    }
+
+    /** Returns when it was made, in cluster time. A feed's sender can have any clock. */
+    public long getDecidedAtMillis() {
+      return receipt.isFromFeed() && receipt.timeMillis() != 0 ? receipt.timeMillis() : timeMillis;
     }
   }
 
@@ -230,6 +292,14 @@ public sealed interface Request {
     @Override
     public String trackId() {
       return report.trackId();
+    }
+
+    /** The report follows the alias of the origin. */
+    @Override
+    public ManualEntry withOrigin(Origin newOrigin, long newUncertaintyMillis) {
+      String source = Scope.qualifySource(report.source(), Scope.getAliasId(newOrigin.operator()));
+      return new ManualEntry(
+          operationId, newOrigin, newUncertaintyMillis, report.moveTo(trackId(), source));
     }
   }
 
@@ -258,22 +328,47 @@ public sealed interface Request {
         @Nullable String label) {
       this(trackId, operationId, origin, 0, setsAffiliation, affiliation, setsLabel, label);
     }
+
+    @Override
+    public Amendment withOrigin(Origin newOrigin, long newUncertaintyMillis) {
+      return new Amendment(
+          trackId,
+          operationId,
+          newOrigin,
+          newUncertaintyMillis,
+          setsAffiliation,
+          affiliation,
+          setsLabel,
+          label);
+    }
   }
 
   /**
-   * An operator's drop. It ends only alerts of the kinds {@code shownAlerts}, which the operator's
-   * post showed.
+   * An operator's drop. It ends only the {@code shownAlerts} of the operator's post.
+   *
+   * @param shownKinds their form under cluster version 7, which ends each earlier alert of a kind
    */
   record Drop(
       String trackId,
       long operationId,
       Origin origin,
       long uncertaintyMillis,
-      Set<AlertKind> shownAlerts)
+      Set<AlertKind> shownKinds,
+      List<ShownAlert> shownAlerts)
       implements Decision {
-    /** The kinds are sorted, so that the text of the request is equal at every post. */
+    /** Both are sorted, so that the text of the request is equal at every post. */
     public Drop {
-      shownAlerts = Collections.unmodifiableSet(new TreeSet<>(shownAlerts));
+      shownKinds = Collections.unmodifiableSet(new TreeSet<>(shownKinds));
+      shownAlerts = ShownAlert.sortAlerts(shownAlerts);
+    }
+
+    public Drop(
+        String trackId,
+        long operationId,
+        Origin origin,
+        long uncertaintyMillis,
+        Set<AlertKind> shownKinds) {
+      this(trackId, operationId, origin, uncertaintyMillis, shownKinds, List.of());
     }
 
     public Drop(String trackId, long operationId, Origin origin, long uncertaintyMillis) {
@@ -286,9 +381,18 @@ public sealed interface Request {
     }
 
     public Drop addShownAlerts(List<Alert> alerts) {
-      Set<AlertKind> kinds = new TreeSet<>(shownAlerts);
-      alerts.forEach(alert -> kinds.add(alert.kind()));
-      return new Drop(trackId, operationId, origin, uncertaintyMillis, kinds);
+      return withShownAlerts(
+          Stream.concat(shownAlerts.stream(), alerts.stream().map(ShownAlert::fromAlert)).toList());
+    }
+
+    public Drop withShownAlerts(List<ShownAlert> alerts) {
+      return new Drop(trackId, operationId, origin, uncertaintyMillis, shownKinds, alerts);
+    }
+
+    @Override
+    public Drop withOrigin(Origin newOrigin, long newUncertaintyMillis) {
+      return new Drop(
+          trackId, operationId, newOrigin, newUncertaintyMillis, shownKinds, shownAlerts);
     }
   }
 
@@ -330,6 +434,11 @@ public sealed interface Request {
 
     public boolean separates() {
       return otherId.isEmpty();
+    }
+
+    @Override
+    public Merge withOrigin(Origin newOrigin, long newUncertaintyMillis) {
+      return new Merge(trackId, operationId, newOrigin, newUncertaintyMillis, otherId, aliasFacts);
     }
   }
 

@@ -23,6 +23,10 @@ public sealed interface Result {
     return this;
   }
 
+  default Result withFirstDecidedAt(long timeMillis) {
+    return this;
+  }
+
   /**
    * The update is on the owner's and the standby's disks.
    *
@@ -54,6 +58,12 @@ public sealed interface Result {
           version, epoch, ownerId, savedAtMillis, omitsPosition, firstDecidedAtMillis, trackId);
     }
 
+    @Override
+    public Saved withFirstDecidedAt(long timeMillis) {
+      return new Saved(
+          version, epoch, ownerId, savedAtMillis, omitsPosition, timeMillis, primaryId);
+    }
+
     public Saved withoutPosition() {
       return new Saved(version, epoch, ownerId, savedAtMillis, true, firstDecidedAtMillis, "");
     }
@@ -76,6 +86,11 @@ public sealed interface Result {
     public Superseded withPrimaryId(String trackId) {
       return new Superseded(version, epoch, ownerId, firstDecidedAtMillis, trackId);
     }
+
+    @Override
+    public Superseded withFirstDecidedAt(long timeMillis) {
+      return new Superseded(version, epoch, ownerId, timeMillis, primaryId);
+    }
   }
 
   /** No copy of the request was or will be sequenced. */
@@ -87,8 +102,28 @@ public sealed interface Result {
     /** Returns the text of a {@link RefusalDetail.Template#REDIRECTION}, or null. */
     public @Nullable String findRedirection() {
       return explanation.template() == RefusalDetail.Template.REDIRECTION
+              || explanation.template() == RefusalDetail.Template.DATED_REDIRECTION
           ? explanation.text()
           : null;
+    }
+
+    @Override
+    public long firstDecidedAtMillis() {
+      return explanation.template() == RefusalDetail.Template.DATED_REDIRECTION
+          ? explanation.values().get(0)
+          : 0;
+    }
+
+    @Override
+    public Refused withFirstDecidedAt(long timeMillis) {
+      return findRedirection() == null
+          ? this
+          : new Refused(
+              reason,
+              new RefusalDetail(
+                  RefusalDetail.Template.DATED_REDIRECTION,
+                  List.of(timeMillis),
+                  explanation.text()));
     }
 
     public String detail() {

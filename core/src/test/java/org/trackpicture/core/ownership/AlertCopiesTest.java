@@ -151,7 +151,7 @@ class AlertCopiesTest extends SequencedTrack {
   @Test
   void repeatedAlertsAreBoundedAndEndTogether() {
     for (int seconds = 1; seconds < 100; seconds++) {
-      submitAlert(seconds, seconds);
+      submitEvent(receiveEvent(seconds, createAlert(seconds, "feed")));
     }
 
     assertThat(getFacts().events()).hasSize(32);
@@ -298,7 +298,9 @@ class AlertCopiesTest extends SequencedTrack {
   private boolean submitCancellation(double statedSeconds, double receivedSeconds) {
     return submitEvent(
         receiveEvent(
-            receivedSeconds, createWithdrawal(statedSeconds, "feed" + feedCount++, false)));
+            receivedSeconds,
+            Request.Withdrawal.createCancellation(
+                ID, "feed" + feedCount++, toMillis(statedSeconds), AlertKind.EMERGENCY)));
   }
 
   private Request receiveEvent(double seconds, Request event) {

@@ -67,13 +67,17 @@ class HiddenFactsCopyTest {
         sequencer.takeBatch();
       }
     }
+    for (int track = 1; track < TRACK_COUNT; track += 2) {
+      submitRequest(createReport(track, "slower", 0, Description.NONE));
+    }
     sequencer.takeBatch();
 
     copyHiddenFacts();
   }
 
   private Request createRandomRequest(int track, double seconds) {
-    String source = random.nextInt(8) == 0 ? "federate:bravo" : "sensor" + random.nextInt(5);
+    String source =
+        track % 2 == 0 && random.nextInt(8) == 0 ? "federate:bravo" : "sensor" + random.nextInt(5);
     double statedSeconds = seconds - random.nextDouble(20);
     String label = random.nextBoolean() ? "A" + track : "\u00e9 " + random.nextInt(3);
     Affiliation affiliation = Affiliation.values()[random.nextInt(Affiliation.values().length)];

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.facts.FactLimits;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.facts.TrackView;
@@ -33,7 +34,8 @@ import org.trackpicture.core.wire.PackedCodec;
 /**
  * Seeded histories of every kind of request, from up to 20 sources. They avoid the admission rules
  * that depend on order: requests by different clocks are more than 5 s apart, only a live track is
- * amended, and a request that is refused because its track does not exist is sent again.
+ * amended, a drop is withheld while a later amendment would supersede it, and a request that is
+ * refused because its track does not exist is sent again.
  */
 class RequestOrderPropertyTest {
   private static final int SEED_COUNT = 3_000;
@@ -69,27 +71,30 @@ class RequestOrderPropertyTest {
   }
 
   @Test
-  void dropThatArrivesAfterALaterAmendmentAppliesOnceTheTrackIsReportedAgain() {
+  void dropThatALaterAmendmentSupersedesNeverApplies() {
     SequencedTrack track = new SequencedTrack();
     track.submitRequest(track.createReport(1, Affiliation.HOSTILE, null));
     track.submitRequest(track.createAlert(2, SequencedTrack.SENSOR));
     track.submitRequest(track.createAmendment(30, "ALPHA"));
-    assertThat(track.submitRequest(track.createDrop(10))).isInstanceOf(Result.Superseded.class);
-    assertThat(SequencedTrack.hasAlert(track.getState())).isTrue();
+    TrackView view = track.getAttributes().view();
+    Request drop =
+        new Request.Drop(
+            SequencedTrack.ID, 0, SequencedTrack.createOrigin(10), 0, Set.of(AlertKind.EMERGENCY));
+    assertThat(track.submitRequest(drop)).isInstanceOf(Result.Superseded.class);
     track.takeOverAtStandby();
 
     track.submitRequest(track.createReport(20));
 
-    assertThat(track.getAttributes().affiliation()).isEqualTo(Affiliation.UNKNOWN);
-    assertThat(track.getAttributes().alerts()).isEmpty();
-    assertThat(track.getAttributes().getShownLabel()).isEqualTo("ALPHA");
-    assertThat(track.submitRequest(track.createDrop(27)))
-        .as("second deferred drop")
-        .isInstanceOf(Result.Superseded.class);
+    assertThat(track.submitRequest(drop)).as("repetition").isInstanceOf(Result.Superseded.class);
+    assertThat(track.getAttributes().values()).isEqualTo(view.values());
+    assertThat(track.getAttributes().decisions()).isEqualTo(view.decisions());
+    assertThat(track.getAttributes().alerts())
+        .singleElement()
+        .matches(alert -> !alert.isOrderUncertain());
   }
 
   @Test
-  void dropThatArrivesAfterALaterAmendmentAppliesOnceAnAlertKeepsTheTrackLive() {
+  void dropBeforeALaterAmendmentAppliesIfAnAlertKeepsTheTrackLive() {
     SequencedTrack source = new SequencedTrack();
     Request drop = source.createDrop(10);
     Request alert =
@@ -100,10 +105,7 @@ class RequestOrderPropertyTest {
             Quality.NONE);
     Request amendment = source.createAmendment(30, "ALPHA");
     for (List<Request> order :
-        List.of(
-            List.of(drop, alert, amendment),
-            List.of(amendment, drop, alert),
-            List.of(amendment, alert, drop))) {
+        List.of(List.of(drop, alert, amendment), List.of(amendment, alert, drop))) {
       SequencedTrack track = new SequencedTrack();
       track.submitRequest(track.createReport(1, null, "OLD NAME"));
       order.forEach(track::submitRequest);
@@ -332,8 +334,7 @@ class RequestOrderPropertyTest {
     /** A feed's event can be received long after its stated time. */
     private Request stampRequest(Request request) {
       return new Receipt(
-              selectValue(Receipt.Channel.API, Receipt.Channel.FEED),
-              toMillis(seconds + selectValue(0, 0, 1, 20)))
+              selectValue(Receipt.Channel.values()), toMillis(seconds + selectValue(0, 0, 1, 20)))
           .stampRequest(request);
     }
 
@@ -353,7 +354,8 @@ class RequestOrderPropertyTest {
       SequencedTrack track = new SequencedTrack();
       track.setClusterTime(seconds);
       for (Request request : deliveries) {
-        if (track.submitRequest(request) instanceof Result.Refused) {
+        if (reversesAmendment(request, track)
+            || track.submitRequest(request) instanceof Result.Refused) {
           refusedRequests.add(request);
         }
         assertVersionShowsItsFacts(track);
@@ -368,9 +370,23 @@ class RequestOrderPropertyTest {
       return track;
     }
 
+    private static boolean reversesAmendment(Request request, SequencedTrack track) {
+      TrackFacts stated = RequestFacts.createFacts(request, SETTINGS);
+      return (request instanceof Request.Drop || request instanceof Request.Withdrawal)
+          && !stated.drops().isEmpty()
+          && track.getState() != null
+          && !track.getState().dropped()
+          && stated.getLastRemovalMillis()
+              < track.getAttributes().decisions().getLastAmendment().decidedAtMillis()
+          && !TrackView.computeView(track.getFacts().joinFacts(stated), SETTINGS).isLive();
+    }
+
     private void sendRefusedAgain(SequencedTrack track) {
-      refusedRequests.forEach(track::submitRequest);
-      refusedRequests.forEach(track::submitRequest);
+      for (int round = 0; round < 2; round++) {
+        refusedRequests.stream()
+            .filter(request -> !reversesAmendment(request, track))
+            .forEach(track::submitRequest);
+      }
     }
 
     private void assertVersionShowsItsFacts(SequencedTrack track) {
@@ -386,7 +402,8 @@ class RequestOrderPropertyTest {
     }
 
     private void assertView(SequencedTrack track) {
-      TrackView expected = TrackView.computeView(joinRequests(requests), SETTINGS);
+      TrackView expected =
+          TrackView.computeView(FactLimits.limitFacts(joinRequests(requests), SETTINGS), SETTINGS);
       TrackState state = track.getState();
       assertThat(state != null && !state.dropped())
           .as("seed %d is live", seed)

@@ -97,14 +97,18 @@ class RequestOrderTest extends SequencedTrack {
   void removalLeavesItsSourcesLaterAlertThatAnotherSourceHasAlsoRaised(boolean drops) {
     assertSaved(createAlert(0, SENSOR), createAlert(6, SENSOR), createAlert(6.5, "other"));
     assertSaved(createAlert(7, "third"));
-    assertSuperseded(createWithdrawal(3, SENSOR, drops), createWithdrawal(6.4, "other", drops));
-    assertSaved(createWithdrawal(7.1, SENSOR, drops));
+    assertSuperseded(createRemoval(3, SENSOR, drops), createRemoval(6.4, "other", drops));
+    assertSaved(createRemoval(7.1, SENSOR, drops));
   }
 
   @Test
   void cancellationLeavesItsSourcesLaterAlertThatAnotherSourcesHasOvertaken() {
-    assertSaved(createAlert(0, SENSOR), createAlert(6.5, "other"));
-    assertSuperseded(createAlert(6, SENSOR), createWithdrawal(3, SENSOR, false));
+    assertSaved(createAlert(0, SENSOR), createAlert(6.5, "other"), createAlert(6, SENSOR));
+    assertSuperseded(createWithdrawal(3, SENSOR, false));
+    assertSaved(createWithdrawal(7, "other", false));
+    assertThat(getAttributes().alerts())
+        .singleElement()
+        .matches(alert -> alert.source().equals(SENSOR));
   }
 
   @Test
@@ -119,14 +123,14 @@ class RequestOrderTest extends SequencedTrack {
   @Test
   void delayedCancellationEndsItsAlertAfterALaterOneOfItsSource() {
     assertSaved(createReport(0));
-    submitRequest(createWithdrawal(14, "other", false));
+    submitRequest(createCancellation(14, "other"));
     submitRequest(receiveAt(30, createAlert(10, SENSOR)));
     assertThat(hasAlert(getState())).isTrue();
-    submitRequest(receiveAt(31, createWithdrawal(12, "other", false)));
+    submitRequest(receiveAt(31, createCancellation(12, "other")));
     assertThat(hasAlert(getState())).isFalse();
 
     submitRequest(receiveAt(32, createAlert(11, "slow")));
-    assertSuperseded(createWithdrawal(12, "other", false));
+    assertSuperseded(createCancellation(12, "other"));
     assertThat(hasAlert(getState())).isTrue();
   }
 
@@ -142,11 +146,10 @@ class RequestOrderTest extends SequencedTrack {
 
   @Test
   void delayedCancellationEndsItsAlertAtANewOwner() {
-    assertSaved(
-        createReport(0),
-        createWithdrawal(14, "other", false),
-        receiveAt(30, createAlert(10, SENSOR)));
-    submitRequest(receiveAt(31, createWithdrawal(12, "other", false)));
+    assertSaved(createReport(0));
+    submitRequest(createCancellation(14, "other"));
+    assertSaved(receiveAt(30, createAlert(10, SENSOR)));
+    submitRequest(receiveAt(31, createCancellation(12, "other")));
 
     assertThat(hasAlert(getState())).as("has an alert").isFalse();
   }
@@ -154,11 +157,11 @@ class RequestOrderTest extends SequencedTrack {
   @Test
   void delayedCancellationEndsItsAlertAfterTwoLaterOnesOfItsSource() {
     assertSaved(createReport(0));
-    submitRequest(createWithdrawal(13, "other", false));
-    submitRequest(createWithdrawal(14, "other", false));
+    submitRequest(createCancellation(13, "other"));
+    submitRequest(createCancellation(14, "other"));
     submitRequest(receiveAt(30, createAlert(10, SENSOR)));
     assertThat(hasAlert(getState())).isTrue();
-    submitRequest(receiveAt(31, createWithdrawal(12, "other", false)));
+    submitRequest(receiveAt(31, createCancellation(12, "other")));
 
     assertThat(hasAlert(getState())).as("has an alert").isFalse();
   }
@@ -217,7 +220,7 @@ class RequestOrderTest extends SequencedTrack {
     assertThat(hasAlert(getState())).isTrue();
 
     assertSaved(createReport(6));
-    assertThat(getAttributes().alerts()).isEmpty();
+    assertThat(hasAlert(getState())).as("a superseded drop has no later effect").isTrue();
   }
 
   @Test
@@ -441,7 +444,7 @@ class RequestOrderTest extends SequencedTrack {
     assertThat(getAttributes().label()).isEqualTo("OLD");
     assertSaved(new Request.Naming(ID, SENSOR, "NEW", toMillis(2)));
     assertSaved(createCachedLabelReport(3, "NEW", 2), createCachedLabelReport(4, "OLD", 0));
-    assertSaved(createReport(6, "faster", Description.NONE, Quality.NONE));
+    assertSaved(createReport(20, "faster", Description.NONE, Quality.NONE));
     assertSuperseded(createCachedLabelReport(5, "OLD", 0));
 
     assertThat(getAttributes().label()).isEqualTo("NEW");
@@ -515,9 +518,9 @@ class RequestOrderTest extends SequencedTrack {
 
   @Test
   void alertOverADelayedPathEndsWithItsCancellation() {
-    assertSaved(createReport(0), createAlert(1, "relay"), createWithdrawal(30, SENSOR, false));
+    assertSaved(createReport(0), createAlert(1, "relay"), createCancellation(30, SENSOR));
     submitRequest(createLaggingAlert(12, "relay", 20_000));
-    submitRequest(receiveAt(50, createWithdrawal(30, "relay", false)));
+    submitRequest(receiveAt(50, createCancellation(30, "relay")));
 
     assertThat(getAttributes().isAlert()).as("alert after both cancellations").isFalse();
   }
@@ -525,14 +528,14 @@ class RequestOrderTest extends SequencedTrack {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void copyOfARemovalEndsOnlyTheEarlierAlertsOfItsOwnPath(boolean drops) {
-    assertSaved(createAlert(1, "relay"), createWithdrawal(30, SENSOR, drops));
+    assertSaved(createAlert(1, "relay"), createRemoval(30, SENSOR, drops));
     assertSaved(createLaggingAlert(12, "relay", 20_000));
-    assertSuperseded(createWithdrawal(30, SENSOR, drops));
-    assertSaved(receiveAt(50, createWithdrawal(30, "relay", drops)));
+    assertSuperseded(createRemoval(30, SENSOR, drops));
+    assertSaved(receiveAt(50, createRemoval(30, "relay", drops)));
     assertThat(getState().dropped()).isTrue();
     assertSuperseded(createLaggingAlert(22, "relay", 20_000));
     assertSaved(createLaggingAlert(31, "relay", 20_000));
-    submitRequest(receiveAt(52, createWithdrawal(30, "relay", drops)));
+    submitRequest(receiveAt(52, createRemoval(30, "relay", drops)));
     assertThat(hasAlert(getState())).isTrue();
   }
 
@@ -552,16 +555,20 @@ class RequestOrderTest extends SequencedTrack {
 
   @Test
   void alertOfASlowClockIsRaisedAfterAnotherDevicesCancellation() {
-    assertSaved(createAlert(1, "relay"), createWithdrawal(30, SENSOR, false));
+    assertSaved(createAlert(1, "relay"), createCancellation(30, SENSOR));
     assertSaved(createLaggingAlert(12, "relay", 20_000));
   }
 
   @Test
   void alertOverADelayedPathIsUncertainUntilItsCancellationFollows() {
-    assertSaved(createAlert(1, "relay"), createWithdrawal(30, SENSOR, false));
+    assertSaved(createAlert(1, "relay"), createCancellation(30, SENSOR));
     submitRequest(createLaggingAlert(12, "relay", 20_000));
 
     assertThat(getAttributes().alerts()).singleElement().matches(Alert::isOrderUncertain);
+  }
+
+  private Request createRemoval(double seconds, String source, boolean drops) {
+    return drops ? createWithdrawal(seconds, source, true) : createCancellation(seconds, source);
   }
 
   private Request createLaggingAlert(double seconds, String source, long lagMillis) {

@@ -206,6 +206,11 @@ class SequencedTrack {
     return new Request.Withdrawal(ID, source, toMillis(seconds), drops);
   }
 
+  Request.Withdrawal createCancellation(double seconds, String source) {
+    return Request.Withdrawal.createCancellation(
+        ID, source, toMillis(seconds), AlertKind.EMERGENCY);
+  }
+
   static Origin createOrigin(double seconds) {
     return new Origin("watch", toMillis(seconds));
   }

@@ -71,6 +71,18 @@ class SeveralSensorsTest {
   }
 
   @Test
+  void firstReportOfAWorseSourceLeavesTheTrackToItsOnlySource() {
+    SequencedTrack track = new SequencedTrack();
+    for (int seconds = 1; seconds <= 5; seconds++) {
+      track.submitRequest(track.createReportWithCourse(seconds, "tracker", Description.NONE));
+    }
+
+    track.submitRequest(track.createReportWithCourse(5.3, "radar", Description.NONE));
+
+    assertThat(track.getAttributes().source()).isEqualTo("tracker");
+  }
+
+  @Test
   void laggingSourceTakesOverFromASilentOneBeforeTheTrackIsStale() {
     SequencedTrack track = new SequencedTrack();
     List<Sensor> sensors =

@@ -1,11 +1,12 @@
 package org.trackpicture.lab.simulator;
 
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.TrackState;
 
 /**
  * No post replaces an operator's decision with an earlier one or with none, before the track can
- * expire.
+ * expire. An alias takes its own decisions along.
  */
 final class DecisionNeverReversed implements Invariant {
   private final SavedHistory history;
@@ -23,8 +24,19 @@ final class DecisionNeverReversed implements Invariant {
             .decisions()
             .getLastAmendment()
             .isAfter(track.attributes().decisions().getLastAmendment())
+        && !MonotonicPicture.canEndMerge(
+            previous.attributes().getMerges(), track.attributes().getMerges())
+        && !hidesClearing(previous, track)
         && !history.canBeExpired(previous.observation().time())) {
       throw createViolation(process + " shows " + track + " after " + previous);
     }
+  }
+
+  /** A merge shows the value of one id although the other's was cleared later. */
+  private static boolean hidesClearing(TrackState previous, TrackState track) {
+    Decisions before = previous.attributes().decisions();
+    Decisions after = track.attributes().decisions();
+    return !track.attributes().getMerges().isEmpty()
+        && before.removeClearings().mergeAmendments(after).equals(after);
   }
 }

@@ -1,6 +1,8 @@
 package org.trackpicture.lab.simulator;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -8,6 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -15,7 +18,8 @@ import org.trackpicture.core.track.TrackState;
 
 /**
  * Promises 1 and 3: over all posts and results, a higher version of a track never has an earlier
- * observation or a lower epoch. {@link Convergence} checks that the newest version remains.
+ * observation, except at the end of a merge, or a lower epoch. {@link Convergence} checks that the
+ * newest version remains.
  */
 final class SavedNeverLost implements Invariant {
   private record VersionKey(String trackId, long version) {}
@@ -29,6 +33,8 @@ final class SavedNeverLost implements Invariant {
 
   /** These can be tombstones, because a copy's earlier receipt can put its alert before a drop. */
   private final Set<VersionKey> alertVersions = new HashSet<>();
+
+  private final Map<VersionKey, List<MergeState>> mergesByVersion = new HashMap<>();
 
   SavedNeverLost(SavedHistory history) {
     this.history = history;
@@ -50,6 +56,9 @@ final class SavedNeverLost implements Invariant {
     if (track.dropped()
         && track.version()
             == Generations.moveToGeneration(0, Generations.getGeneration(track.version()))) return;
+    if (!track.attributes().getMerges().isEmpty())
+      mergesByVersion.put(
+          new VersionKey(track.id(), track.version()), track.attributes().getMerges());
     addEntry(
         track.id(),
         new SavedHistory.Entry(
@@ -144,10 +153,17 @@ final class SavedNeverLost implements Invariant {
         .ifPresent(higher -> requireOrder(trackId, entry, higher));
   }
 
+  private List<MergeState> getMerges(String trackId, SavedHistory.Entry entry) {
+    return mergesByVersion.getOrDefault(new VersionKey(trackId, entry.version()), List.of());
+  }
+
   private void requireOrder(String trackId, SavedHistory.Entry earlier, SavedHistory.Entry later) {
     if (!later.dropped()
         && history.isProtected(trackId, earlier.version())
-        && (later.time() < earlier.time() || later.epoch() < earlier.epoch())) {
+        && ((later.time() < earlier.time()
+                && !MonotonicPicture.canEndMerge(
+                    getMerges(trackId, earlier), getMerges(trackId, later)))
+            || later.epoch() < earlier.epoch())) {
       throw createViolation(trackId + " was saved as " + earlier + " and then as " + later);
     }
   }

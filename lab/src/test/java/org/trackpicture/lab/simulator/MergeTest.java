@@ -133,6 +133,8 @@ class MergeTest {
     reportBoth(AIRCRAFT);
     submitRequest(createAmendment(aliasId));
     mergeTracks();
+    Request.Report own = createReport(primaryId, AIRCRAFT, LATITUDE);
+    submitRequest(own);
     submitRequest(
         new Request.Amendment(
             primaryId,
@@ -148,8 +150,7 @@ class MergeTest {
 
     separateTracks();
 
-    assertThat(getTrack(radio, primaryId).observation().latitude()).isEqualTo(LATITUDE);
-    assertThat(getTrack(radio, primaryId).attributes().quality().isUndated()).isTrue();
+    assertThat(getTrack(radio, primaryId).observation()).isEqualTo(own.observation());
     assertThat(getTrack(radio, aliasId).observation().latitude()).isEqualTo(LATITUDE + 400);
     assertThat(getTrack(radio, aliasId).attributes().operatorAffiliation()).isNull();
   }
@@ -170,7 +171,7 @@ class MergeTest {
     mergeTracks();
     submitRequest(
         Request.Withdrawal.createCancellation(
-            primaryId, "device", cluster.scheduler.getTrueWallMillis(), null));
+            primaryId, "device", cluster.scheduler.getTrueWallMillis(), AlertKind.EMERGENCY));
     waitForTrack(primaryId, track -> !track.attributes().isAlert());
 
     submitRequest(createDecision(aliasId, ""));

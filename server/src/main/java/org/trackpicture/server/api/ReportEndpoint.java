@@ -172,7 +172,7 @@ final class ReportEndpoint {
     if (drops && cancel != null) {
       throw ProblemException.createBadRequest("the body has both drop and cancel");
     }
-    Request.Withdrawal withdrawal =
+    Request.Withdrawal stated =
         cancel == null
             ? new Request.Withdrawal(trackId, caller.id(), timeMillis, drops)
             : Request.Withdrawal.createCancellation(
@@ -182,7 +182,9 @@ final class ReportEndpoint {
                 cancel.equals("any")
                     ? null
                     : ReportFields.parseEnum("cancel", cancel, AlertKind.values()));
-    if ((drops || cancel != null) && caller.role().allowsPermission(Permission.AMEND_TRACKS)) {
+    boolean isOperator = caller.role().allowsPermission(Permission.AMEND_TRACKS);
+    Request.Withdrawal withdrawal = isOperator ? stated.toOperatorRequest() : stated;
+    if ((drops || cancel != null) && isOperator) {
       OperatorEndpoints.checkAuditBudget(auditLog, caller);
       submitAuditedRequest(
           exchange, withdrawal, drops ? "drop" : "cancel", drops ? trackId : trackId + " " + body);

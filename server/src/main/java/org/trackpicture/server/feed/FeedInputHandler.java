@@ -274,10 +274,11 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
       }
       return;
     }
-    Request request =
-        stampRequest(
-            new Request.Withdrawal(
-                trackId, resolveSource(trackId, Description.NONE), timeMillis, drops));
+    Request.Withdrawal withdrawal =
+        new Request.Withdrawal(
+            trackId, resolveSource(trackId, Description.NONE), timeMillis, drops);
+    boolean isOperator = credential.role().allowsPermission(Permission.AMEND_TRACKS);
+    Request request = stampRequest(isOperator ? withdrawal.toOperatorRequest() : withdrawal);
     AuditLog auditLog = services.accessControl().getAuditLog();
     if (!drops) {
       submitRequest(request);

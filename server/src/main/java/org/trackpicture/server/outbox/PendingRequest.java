@@ -132,7 +132,8 @@ public final class PendingRequest {
           withdrawal.effect(),
           withdrawal.alertKind(),
           shiftReceipt(withdrawal.receipt(), correctionMillis),
-          withdrawal.exclusiveSource());
+          withdrawal.exclusiveSource(),
+          withdrawal.shownAlerts());
     }
     if (!(request instanceof Request.Dated dated)
         || !acceptedAt.isByWrongClock(dated.origin().decidedAtMillis(), correctionMillis)) {
@@ -141,8 +142,7 @@ public final class PendingRequest {
     Origin origin =
         new Origin(dated.origin().operator(), dated.origin().decidedAtMillis() + correctionMillis);
     if (request instanceof Request.Drop drop) {
-      return new Request.Drop(
-          drop.trackId(), drop.operationId(), origin, drop.uncertaintyMillis(), drop.shownAlerts());
+      return drop.withOrigin(origin, drop.uncertaintyMillis());
     }
     Request.Naming naming = (Request.Naming) request;
     return new Request.Naming(

@@ -102,7 +102,8 @@ class TrackDetailsApiTest extends ApiFixture {
         .hasSize(3)
         .endsWith(
             new Request.Withdrawal("a", "sensor-1", 1_800_000_000_005L, false),
-            new Request.Withdrawal("a", "operator-1", 1_800_000_000_005L, true));
+            new Request.Withdrawal("a", "operator-1", 1_800_000_000_005L, true)
+                .toOperatorRequest());
   }
 
   @Test

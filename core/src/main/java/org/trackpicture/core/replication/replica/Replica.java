@@ -11,6 +11,7 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.replication.channel.AsOfTimes;
@@ -205,6 +206,7 @@ public final class Replica {
   private static boolean isStaleTombstone(TrackState state, TrackState held) {
     return state.dropped()
         && state.observation().time() < held.observation().time()
+        && !MergedFacts.canStepBack(held, state)
         && Generations.getGeneration(state.version()) == Generations.getGeneration(held.version());
   }
 

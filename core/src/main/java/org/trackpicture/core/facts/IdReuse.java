@@ -1,0 +1,189 @@
+package org.trackpicture.core.facts;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.MergeState.Phase;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Origin;
+
+/**
+ * Ends what one id has stated about an earlier object, and nothing of the ids that are merged with
+ * it. The owner records that end as a {@link Drop} without an origin.
+ */
+final class IdReuse {
+  /** The operator in the origin of a merge that a client's new track has ended. */
+  private static final String CLIENT = "new_track";
+
+  private IdReuse() {}
+
+  /** Returns the record of the end. That of a {@code client} also ends alerts that arrive late. */
+  static TrackFacts createEnding(@Nullable String client, long endedAtMillis) {
+    TrackFacts ending = RequestFacts.createDropFacts(false, endedAtMillis, Origin.NONE);
+    Event.Key key = new Event.Key(Scope.OWN, Event.Type.DROP, null, endedAtMillis, 0);
+    return client == null
+        ? ending
+        : ending.joinEvent(
+            Event.createRemoval(key, client, new Event.Receipts(endedAtMillis, 0), endedAtMillis));
+  }
+
+  /** Returns the time up to which the facts of {@code trackId} are an earlier object's, or 0. */
+  static long getEndedAtMillis(TrackFacts facts, String trackId) {
+    return facts.drops().stream()
+        .filter(drop -> !drop.isByOperator() && drop.origin().equals(Origin.NONE))
+        .filter(drop -> drop.scope().equals(new Scope("", trackId)))
+        .mapToLong(Drop::droppedAtMillis)
+        .reduce(0, Math::max);
+  }
+
+  /**
+   * Returns whether the track's own id has a report, a claim or an alert before {@code timeMillis}.
+   */
+  static boolean hasFactsBefore(TrackFacts facts, long timeMillis) {
+    TrackFacts own = MergedFacts.selectScopes(facts, scope -> scope.trackId().isEmpty());
+    LongStream claimTimes =
+        own.sources().stream()
+            .flatMap(source -> source.claims().stream())
+            .mapToLong(claim -> Math.min(claim.firstKnownAtMillis(), claim.statedAtMillis()));
+    LongStream reportTimes = own.sources().stream().mapToLong(SourceFacts::lastReportAtMillis);
+    LongStream alertTimes =
+        own.events().stream()
+            .filter(Event::isAlert)
+            .mapToLong(
+                alert -> Math.max(alert.getStatedAtMillis(), alert.receipts().firstMillis()));
+    long endedAtMillis = getEndedAtMillis(facts, "");
+    return LongStream.concat(LongStream.concat(claimTimes, reportTimes), alertTimes)
+        .anyMatch(statedMillis -> endedAtMillis < statedMillis && statedMillis < timeMillis);
+  }
+
+  /**
+   * Returns the facts of a track whose own id names another object from now on.
+   *
+   * @param client the source that has declared this, or null for a feed or the owner
+   * @param maxReceivedMillis the last time of receipt of an alert of the earlier object
+   */
+  static TrackFacts reuseOwnId(
+      TrackFacts held, @Nullable String client, long nowMillis, long maxReceivedMillis) {
+    String declarer = client == null ? "" : CLIENT;
+    String heirId =
+        held.merges().stream()
+            .filter(merge -> merge.isActive() && merge.primaryId().isEmpty())
+            .map(MergeState::aliasId)
+            .findFirst()
+            .orElse(null);
+    // The primary has the present alerts and amendments of an alias's tombstone, and passes them
+    // on.
+    TrackFacts facts =
+        MergedFacts.findPrimaryId(held) != null
+            ? releaseId(expireAlerts(held, "", Long.MAX_VALUE), "").withAmendments(List.of())
+            : releaseId(
+                removeAlerts(held, "", heirId, new Origin(declarer, maxReceivedMillis)), "");
+    for (MergeState merge : MergeRules.getOwnMerges(held).toList()) {
+      // The origin outranks every decision about the earlier object.
+      Origin ending =
+          new Origin(declarer, Math.max(nowMillis, merge.origin().decidedAtMillis() + 1));
+      facts =
+          facts.joinMerge(
+              merge.holdsFacts()
+                  ? new MergeState(
+                      merge.primaryId(), merge.startedAtMillis(), Phase.SEPARATING, ending, false)
+                  : new MergeState(
+                      merge.primaryId(),
+                      merge.startedAtMillis() + 1,
+                      Phase.SEPARATED,
+                      ending,
+                      false));
+    }
+    return facts;
+  }
+
+  /** Returns the facts of a primary that learns of the reuse that has {@code ended} a merge. */
+  static TrackFacts reuseAliasId(TrackFacts held, MergeState ended) {
+    String aliasId = ended.aliasId();
+    return releaseId(removeAlerts(held, aliasId, ended.primaryId(), ended.origin()), aliasId);
+  }
+
+  /** Only the other ids keep the amendments. */
+  private static TrackFacts releaseId(TrackFacts facts, String trackId) {
+    TrackFacts released = MergeEndings.releaseId(facts, trackId);
+    return released.withAmendments(
+        released.amendments().stream()
+            .filter(amendments -> !amendments.scope().equals(new Scope("", trackId)))
+            .toList());
+  }
+
+  /**
+   * A client's reuse ends the alerts of its id. After any other, they pass to {@code heirId}, which
+   * continues the earlier object. Without an heir they stay.
+   */
+  private static TrackFacts removeAlerts(
+      TrackFacts facts, String trackId, @Nullable String heirId, Origin reuse) {
+    TrackFacts removed = expireAlerts(facts, trackId, reuse.decidedAtMillis());
+    if (!reuse.operator().isEmpty()) {
+      return removed;
+    }
+    if (heirId == null) {
+      return facts;
+    }
+    for (Event alert : new AlertOrder(facts).getLiveAlerts()) {
+      if (isAlertOf(trackId, reuse.decidedAtMillis()).test(alert)) {
+        // No earlier removal of the heir's alerts has concerned this one.
+        long receivedAtMillis =
+            Math.max(
+                alert.receipts().firstMillis(),
+                MergeTree.getConnectedAtMillis(facts, trackId, heirId));
+        removed = removed.joinEvent(alert.withFirstReceipt(receivedAtMillis).moveToId(heirId));
+      }
+    }
+    return removed;
+  }
+
+  private static TrackFacts expireAlerts(TrackFacts facts, String trackId, long maxReceivedMillis) {
+    return facts.mapEvents(
+        event -> isAlertOf(trackId, maxReceivedMillis).test(event) ? event.toExpired() : event);
+  }
+
+  private static Predicate<Event> isAlertOf(String trackId, long maxReceivedMillis) {
+    return event ->
+        event.isAlert()
+            && event.key().scope().equals(new Scope("", trackId))
+            && event.receipts().firstMillis() <= maxReceivedMillis;
+  }
+
+  /** Removes the claims about earlier objects, which would give their sources seniority. */
+  static TrackFacts removeEarlierClaims(TrackFacts facts) {
+    List<SourceFacts> sources = new ArrayList<>();
+    for (SourceFacts source : facts.sources()) {
+      long endedAtMillis = findObsoleteMillis(facts, source.scope());
+      List<Claim> claims = new ArrayList<>();
+      for (Claim claim : source.claims()) {
+        if (claim.statedAtMillis() > endedAtMillis) {
+          claims.add(
+              claim.firstKnownAtMillis() > endedAtMillis
+                  ? claim
+                  : Claim.createClaim(claim.field(), claim.value(), claim.statedAtMillis()));
+        }
+      }
+      sources.add(
+          new SourceFacts(
+              source.scope(), source.source(), source.lastReportAtMillis(), List.copyOf(claims)));
+    }
+    return sources.equals(facts.sources()) ? facts : facts.withSources(List.copyOf(sources));
+  }
+
+  /**
+   * An object that has returned after its expiry has no owner's clearing, and keeps its history.
+   */
+  private static long findObsoleteMillis(TrackFacts facts, Scope scope) {
+    long endedAtMillis = scope.isFederated() ? 0 : getEndedAtMillis(facts, scope.trackId());
+    Decisions decisions = SharedDecisions.findDecisions(facts, scope.trackId());
+    return Stream.of(decisions.affiliationOrigin(), decisions.labelOrigin())
+            .anyMatch(
+                origin -> origin.operator().isEmpty() && origin.decidedAtMillis() > endedAtMillis)
+        ? endedAtMillis
+        : 0;
+  }
+}

@@ -1,0 +1,53 @@
+package org.trackpicture.core.facts;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * Gives requests and facts the form of cluster version 7, which release 0.4.0 reads and for which
+ * it computes the same view. Facts of that form keep their meaning in later versions.
+ */
+public final class LegacyRules {
+  private LegacyRules() {}
+
+  /** A decision names no alias, a drop lists only kinds, and a withdrawal lists no alerts. */
+  public static Request convertRequest(Request request) {
+    Request converted =
+        request instanceof Request.Decision decision ? decision.withAliasId("") : request;
+    if (converted instanceof Request.Drop drop) {
+      Set<AlertKind> kinds = new HashSet<>(drop.shownKinds());
+      drop.shownAlerts().forEach(alert -> kinds.add(alert.kind()));
+      return new Request.Drop(
+          drop.trackId(), drop.operationId(), drop.origin(), drop.uncertaintyMillis(), kinds);
+    }
+    return converted instanceof Request.Withdrawal withdrawal
+        ? withdrawal.withShownAlerts(null)
+        : converted;
+  }
+
+  /** Each removal has {@link Event.Reach#LEGACY}, and no merge has the position of its alias. */
+  static TrackFacts convertFacts(TrackFacts facts) {
+    TrackFacts converted =
+        facts
+            .withEvents(List.of())
+            .withMerges(
+                facts.merges().stream()
+                    .map(merge -> merge.withPositions(merge.primaryPosition(), null))
+                    .toList());
+    for (Event event : facts.events()) {
+      converted = converted.joinEvent(event.isAlert() ? event : event.withContentHash(0));
+    }
+    return converted;
+  }
+
+  /** An observation time never falls, so an earlier position becomes undated. */
+  static TrackFacts keepTime(TrackFacts facts, TrackState held) {
+    Position position = Objects.requireNonNull(facts.position());
+    return facts.withPosition(position.toUndatedAt(held.observation().time()));
+  }
+}

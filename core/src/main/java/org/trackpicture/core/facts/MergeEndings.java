@@ -1,0 +1,121 @@
+package org.trackpicture.core.facts;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.MergeState.Phase;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * The ways in which a primary ends a merge. Each leaves the alias's facts complete, with every
+ * decision that concerned them, until the alias has fetched them.
+ */
+final class MergeEndings {
+  private MergeEndings() {}
+
+  /** The ids of {@code ended} are different objects, so the track returns to its own position. */
+  static TrackFacts separateObjects(TrackFacts facts, MergeState ended) {
+    Predicate<String> isLeaving = id -> MergeTree.isInSubtree(facts, id, ended.aliasId());
+    TrackFacts separated = endMerges(facts, merge -> merge.hasIdsOf(ended));
+    Position shown = Objects.requireNonNull(facts.position());
+    Position own =
+        IdPositions.findLatest(
+            facts, isLeaving.negate().and(id -> MergedFacts.isMerged(facts, id)));
+    return own != null && isLeaving.test(IdPositions.getTrackId(facts, shown))
+        ? separated.withPosition(own)
+        : separated;
+  }
+
+  /**
+   * Ends the merges of {@code trackId} with its primary and its aliases, because it no longer names
+   * the object. The track keeps its position, and each part of it the amendments.
+   */
+  static TrackFacts releaseId(TrackFacts facts, String trackId) {
+    Predicate<MergeState> isOfId =
+        merge ->
+            merge.isActive()
+                && !merge.aliasId().isEmpty()
+                && (merge.aliasId().equals(trackId) || merge.primaryId().equals(trackId));
+    TrackFacts released = endMerges(facts, isOfId);
+    Decisions shown = SharedDecisions.selectValues(released, MergeTree.getIds(facts));
+    List<String> rootIds = new ArrayList<>(List.of(""));
+    facts.merges().stream().filter(isOfId).forEach(merge -> rootIds.add(merge.aliasId()));
+    for (String rootId : rootIds) {
+      TrackFacts parts = released;
+      List<String> partIds =
+          MergeTree.getIds(facts).stream()
+              .filter(id -> MergeTree.isInSubtree(parts, id, rootId))
+              .toList();
+      released = SharedDecisions.inheritValues(released, partIds, shown);
+    }
+    return released;
+  }
+
+  private static TrackFacts endMerges(TrackFacts facts, Predicate<MergeState> filter) {
+    TrackFacts complete = IdPositions.storeLatestPositions(SharedDecisions.copyToAliases(facts));
+    return advanceMerges(complete, Phase.SEPARATING, filter);
+  }
+
+  private static TrackFacts advanceMerges(
+      TrackFacts facts, Phase phase, Predicate<MergeState> filter) {
+    return facts.withMerges(
+        facts.merges().stream()
+            .map(
+                merge ->
+                    merge.phase().compareTo(phase) < 0 && filter.test(merge)
+                        ? merge.withPhase(phase)
+                        : merge)
+            .toList());
+  }
+
+  /**
+   * Ends the merge of each alias that would have expired, because its id can return as that of
+   * another object. An alias that fetches nothing for another expiry time loses its facts.
+   */
+  static TrackFacts expireMerges(
+      TrackState track, TrackFacts facts, long timeMillis, ClusterSettings settings) {
+    TrackFacts expired = facts;
+    for (MergeState merge : facts.merges()) {
+      if (merge.aliasId().isEmpty() || !merge.holdsFacts()) {
+        continue;
+      }
+      long minActiveMillis = timeMillis - getLifetimeMillis(track, facts, merge, settings);
+      if (merge.isActive() && isIdle(facts, merge, minActiveMillis)) {
+        expired = releaseId(expired, merge.aliasId());
+      } else if (isIdle(facts, merge, minActiveMillis - settings.expiryMillis())) {
+        expired = advanceMerges(expired, Phase.SEPARATED, merge::hasIdsOf);
+      }
+    }
+    return expired;
+  }
+
+  private static long getLifetimeMillis(
+      TrackState track, TrackFacts facts, MergeState merge, ClusterSettings settings) {
+    Position own = IdPositions.findLatest(facts, merge.aliasId()::equals);
+    return own == null
+        ? settings.getLifetimeMillis(track.attributes())
+        : settings.getLifetimeMillis(track.attributes().withQuality(own.quality()));
+  }
+
+  private static boolean isIdle(TrackFacts facts, MergeState merge, long minActiveMillis) {
+    String aliasId = merge.aliasId();
+    if (merge.startedAtMillis() >= minActiveMillis
+        || facts.sources().stream()
+            .filter(source -> source.scope().trackId().equals(aliasId))
+            .anyMatch(source -> source.getLastActiveMillis() >= minActiveMillis)) {
+      return false;
+    }
+    List<MergeState> children =
+        facts.merges().stream()
+            .filter(child -> child.primaryId().equals(aliasId) && child.holdsFacts())
+            .toList();
+    return children.stream()
+            .allMatch(child -> !merge.isActive() && isIdle(facts, child, minActiveMillis))
+        && new AlertOrder(facts)
+            .getLiveAlerts().stream()
+                .noneMatch(alert -> alert.key().scope().trackId().equals(aliasId));
+  }
+}

@@ -1,0 +1,195 @@
+package org.trackpicture.core.facts;
+
+import java.util.List;
+import java.util.Objects;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Request;
+
+/**
+ * An amendment, a drop or a cancellation concerns every id that was merged with its own when it was
+ * decided, and no other. The view applies those of the track's own id to each alias of that time.
+ * This class copies them wherever that does not suffice.
+ */
+final class SharedDecisions {
+  private SharedDecisions() {}
+
+  /** Makes a decision about an alias the track's own, if the two were one when it was decided. */
+  static Request resolveAlias(Request request, TrackFacts facts) {
+    if (!(request instanceof Request.Decision decision)) {
+      return request;
+    }
+    Origin origin = decision.origin();
+    String aliasId = Scope.getAliasId(origin.operator());
+    return !aliasId.isEmpty()
+            && MergeTree.getConnectedAtMillis(facts, aliasId, "") <= origin.decidedAtMillis()
+        ? decision.withAliasId("")
+        : request;
+  }
+
+  /** Returns the facts that a request has {@code stated} for {@code trackId}, with their copies. */
+  static TrackFacts shareRequest(TrackFacts stated, String trackId, TrackFacts heldFacts) {
+    if (trackId.isEmpty()) {
+      return stated;
+    }
+    // A repetition keeps the time of its first receipt.
+    TrackFacts dated =
+        stated.withEvents(
+            heldFacts.joinFacts(stated).events().stream()
+                .filter(event -> stated.containsEvent(event.key()))
+                .toList());
+    TrackFacts shared = stated;
+    for (String otherId : MergeTree.getIds(heldFacts)) {
+      TrackFacts copies = copyDecisions(dated, trackId, otherId, heldFacts);
+      shared = shared.joinFacts(copies);
+      if (otherId.isEmpty() && !copies.equals(TrackFacts.NONE)) {
+        break;
+      }
+    }
+    return shared;
+  }
+
+  /**
+   * Gives each alias its own copy of what was decided about the ids that it is merged into. Its
+   * facts can then leave the track, or move with it into another.
+   */
+  static TrackFacts copyToAliases(TrackFacts facts) {
+    if (!MergeTree.hasAliases(facts.merges())) {
+      return facts;
+    }
+    List<String> trackIds = MergeTree.getIds(facts);
+    TrackFacts copied =
+        facts.events().stream().allMatch(SharedDecisions::hasFixedEffect)
+            ? facts
+            : facts.joinFacts(
+                MergedFacts.selectScopes(
+                    new AlertOrder(facts).expireEndedAlerts(),
+                    scope -> !scope.trackId().isEmpty()));
+    for (String fromId : trackIds) {
+      for (String toId : trackIds) {
+        if (MergeTree.isInSubtree(facts, toId, fromId)) {
+          copied = copied.joinFacts(copyDecisions(facts, fromId, toId, facts));
+        }
+      }
+    }
+    return copied;
+  }
+
+  /**
+   * The kinds that a legacy removal without a kind ends depend on the other events of its track.
+   */
+  private static boolean hasFixedEffect(Event event) {
+    return event.key().kind() != null || event.getReach() != Event.Reach.LEGACY;
+  }
+
+  private static TrackFacts copyDecisions(
+      TrackFacts facts, String fromId, String toId, TrackFacts merged) {
+    if (fromId.equals(toId)) {
+      return TrackFacts.NONE;
+    }
+    long sinceMillis = MergeTree.getConnectedAtMillis(merged, fromId, toId);
+    Scope from = new Scope("", fromId);
+    Scope to = new Scope("", toId);
+    TrackFacts copies =
+        TrackFacts.NONE.withAmendments(
+            Amendments.fromDecisions(to, findDecisions(facts, fromId).selectSince(sinceMillis)));
+    for (Drop drop : facts.drops()) {
+      if (drop.scope().equals(from)
+          && drop.isByOperator()
+          && facts.isInForce(drop)
+          && drop.droppedAtMillis() >= sinceMillis) {
+        copies = copies.joinDrop(drop.withDeferred(false).moveDrop(scope -> to));
+      }
+    }
+    for (Event event : facts.events()) {
+      if (event.key().scope().equals(from)
+          && !event.isAlert()
+          && hasFixedEffect(event)
+          && event.getReach() != Event.Reach.NO_ALERTS
+          && event.getDecidedAtMillis() >= sinceMillis) {
+        copies = copies.joinEvent(event.toAlertRemoval().moveToId(toId));
+      }
+    }
+    return copies;
+  }
+
+  static Decisions findDecisions(TrackFacts facts, String trackId) {
+    return facts.amendments().stream()
+        .filter(amendments -> amendments.scope().equals(new Scope("", trackId)))
+        .map(Amendments::decisions)
+        .findAny()
+        .orElse(Decisions.NONE);
+  }
+
+  /** Returns the latest values of {@code trackIds}, each of which has its copies. */
+  static Decisions selectValues(TrackFacts facts, List<String> trackIds) {
+    return trackIds.stream()
+        .map(id -> findDecisions(facts, id).removeClearings())
+        .reduce(Decisions.NONE, Decisions::mergeAmendments);
+  }
+
+  /**
+   * Gives each of {@code trackIds} the values of {@code shown} that they would not show together.
+   */
+  static TrackFacts inheritValues(TrackFacts facts, List<String> trackIds, Decisions shown) {
+    Decisions held = selectValues(facts, trackIds);
+    TrackFacts result = facts;
+    for (String trackId : trackIds) {
+      Decisions own = findDecisions(facts, trackId);
+      Decisions inherited =
+          shown.withOrigins(
+              held.affiliation() == shown.affiliation()
+                  ? Origin.NONE
+                  : selectOrigin(shown.affiliationOrigin(), own.affiliationOrigin()),
+              Objects.equals(held.label(), shown.label())
+                  ? Origin.NONE
+                  : selectOrigin(shown.labelOrigin(), own.labelOrigin()));
+      result =
+          result.joinFacts(
+              TrackFacts.NONE.withAmendments(
+                  Amendments.fromDecisions(new Scope("", trackId), inherited.selectSince(1))));
+    }
+    return result;
+  }
+
+  /** An inherited value must outrank a clearing of its heir, which did not concern it. */
+  private static Origin selectOrigin(Origin inherited, Origin own) {
+    return inherited.isAfter(own)
+        ? inherited
+        : new Origin(inherited.operator(), own.decidedAtMillis() + 1);
+  }
+
+  /**
+   * Removes the operator from each clearing that would hide the value of an id which was merged
+   * later. It then has the form of an owner's clearing, which the view applies only to its own id.
+   */
+  static TrackFacts confineClearings(TrackFacts facts) {
+    if (facts.amendments().size() < 2 || !MergeTree.hasAliases(facts.merges())) {
+      return facts;
+    }
+    TrackFacts copied =
+        facts.withAmendments(
+            copyToAliases(facts.withEvents(List.of()).withDrops(List.of())).amendments());
+    Decisions values = selectValues(copied, MergeTree.getIds(facts));
+    List<Amendments> confined =
+        copied.amendments().stream()
+            .map(
+                amendments ->
+                    amendments.scope().isFederated()
+                        ? amendments
+                        : new Amendments(
+                            amendments.scope(), confineClearing(amendments.decisions(), values)))
+            .toList();
+    return confined.equals(copied.amendments()) ? facts : facts.withAmendments(confined);
+  }
+
+  private static Decisions confineClearing(Decisions own, Decisions values) {
+    return own.withOrigins(
+        own.affiliation() == null && values.affiliation() != null
+            ? new Origin("", own.affiliationOrigin().decidedAtMillis())
+            : own.affiliationOrigin(),
+        own.label() == null && values.label() != null
+            ? new Origin("", own.labelOrigin().decidedAtMillis())
+            : own.labelOrigin());
+  }
+}

@@ -1,0 +1,150 @@
+package org.trackpicture.core.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.trackpicture.core.cluster.ClusterVersions;
+import org.trackpicture.core.facts.Event;
+import org.trackpicture.core.facts.LegacyRules;
+import org.trackpicture.core.facts.ShardRecord;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Alert;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Receipt;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.ShownAlert;
+
+/** What ends an alert of a track without merges, and what does not. */
+class AlertEndingsTest extends SequencedTrack {
+  private static final Description BREACH = new Description(null, null, null, "b-a-g");
+
+  @Test
+  void removalWithoutAKindEndsOnlyTheAlertsOfItsSource() {
+    submitRequest(createAlert(1, "beacon"));
+    submitRequest(createAlert(2, SENSOR));
+
+    submitRequest(createWithdrawal(3, "radar", false));
+    assertThat(getAttributes().alerts()).extracting(Alert::source).containsExactly(SENSOR);
+    submitRequest(createWithdrawal(4, SENSOR, false));
+
+    assertThat(getAttributes().alerts()).extracting(Alert::source).containsExactly("beacon");
+    assertThat(getAttributes().alerts()).extracting(Alert::detail).containsExactly(ALERT_DETAIL);
+  }
+
+  @Test
+  void radarsEndOfTrackEndsNoAlert() {
+    submitRequest(createAlert(1, SENSOR));
+
+    submitRequest(
+        new Receipt(Receipt.Channel.FEED, toMillis(2))
+            .stampRequest(createWithdrawal(2, SENSOR, false)));
+
+    assertThat(getAttributes().alerts())
+        .singleElement()
+        .matches(alert -> !alert.isOrderUncertain());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"API", "COT"})
+  void repetitionsEvictNoAlertOfAnotherSource(Receipt.Channel channel) {
+    submitRequest(createReport(1, "geofence", BREACH, Quality.NONE));
+    submitRequest(createAlert(2, SENSOR));
+    for (int seconds = 3; seconds < 100; seconds++) {
+      submitRequest(
+          new Receipt(channel, toMillis(seconds))
+              .stampRequest(createReport(seconds, "beacon", BREACH, Quality.NONE)));
+    }
+
+    submitRequest(Request.Withdrawal.createCancellation(ID, "beacon", toMillis(100), null));
+
+    assertThat(getAttributes().alerts())
+        .extracting(Alert::source)
+        .containsExactly(SENSOR, "geofence");
+  }
+
+  @Test
+  void clientsRepetitionReplacesItsAlertAndLogsNoFacts() {
+    for (int seconds = 1; seconds < 50; seconds++) {
+      submitRequest(createAlert(seconds, SENSOR));
+      assertThat(getSequencer().takeBatch().records())
+          .noneMatch(ShardRecord.HiddenFacts.class::isInstance);
+    }
+    assertThat(getFacts().events()).hasSize(1);
+    submitRequest(createCancellation(50, "operator"));
+
+    Request lateRetry =
+        new Receipt(Receipt.Channel.API, toMillis(60)).stampRequest(createAlert(10, SENSOR));
+
+    assertThat(submitRequest(lateRetry)).isInstanceOf(Result.Superseded.class);
+    assertThat(hasAlert(getState())).isFalse();
+  }
+
+  @Test
+  void clientsNewTrackEndsTheAlertAndTheAmendmentOfARecentObjectOnce() {
+    submitRequest(createReport(1, Affiliation.HOSTILE, "OLD"));
+    submitRequest(createAlert(2, "beacon"));
+    submitRequest(createAmendment(3, "BANDIT"));
+    Request reuse = createReport(4).withQuality(Quality.NONE.withNewTrack());
+
+    submitRequest(reuse);
+    assertThat(getAttributes().getShownLabel()).isEmpty();
+    assertThat(getAttributes().alerts()).isEmpty();
+    submitRequest(createAlert(5, "beacon"));
+    submitRequest(createAmendment(6, "NEW"));
+
+    assertThat(submitRequest(reuse)).isInstanceOf(Result.Superseded.class);
+    assertThat(getAttributes().getShownLabel()).isEqualTo("NEW");
+    assertThat(hasAlert(getState())).isTrue();
+  }
+
+  @Test
+  void newTrackInheritsNoClaimAndNoSeniority() {
+    submitRequest(createReport(1, Affiliation.NEUTRAL, "OLD"));
+    Request.Report alert = createAlert(20, "other");
+    submitRequest(alert.withQuality(alert.quality().withNewTrack()));
+    assertThat(getAttributes().values()).isEqualTo(Description.NONE);
+
+    submitRequest(
+        createReport(
+            21, "other", new Description(null, Affiliation.HOSTILE, null, null), Quality.NONE));
+    submitRequest(createReport(22, Affiliation.FRIEND, null));
+
+    assertThat(getAttributes().affiliation()).isEqualTo(Affiliation.HOSTILE);
+  }
+
+  @Test
+  void alertThatVersion7HasEndedStaysEndedInVersion8() {
+    getSequencer().setEpoch(1, ClusterVersions.FIRST);
+    submitRequest(createReport(1));
+    submitRequest(createAlert(2, "beacon"));
+    submitRequest(createWithdrawal(3, SENSOR, false));
+    assertThat(getFacts().events()).extracting(Event::getReach).containsOnly(Event.Reach.LEGACY);
+    assertThat(hasAlert(getState())).isFalse();
+
+    getSequencer().setEpoch(2, ClusterVersions.V8);
+    submitRequest(createReport(4, Affiliation.FRIEND, "NAME"));
+
+    assertThat(hasAlert(getState())).isFalse();
+  }
+
+  @Test
+  void requestsOfVersion7HaveNoNewComponent() {
+    submitRequest(createAlert(1, SENSOR));
+    Alert alert = getAttributes().alerts().get(0);
+    Request.Drop drop = new Request.Drop(ID, 0, createOrigin(2));
+    Request.Withdrawal withdrawal = createWithdrawal(2, SENSOR, true);
+
+    assertThat(LegacyRules.convertRequest(drop.addShownAlerts(List.of(alert)).withAliasId("b")))
+        .isEqualTo(new Request.Drop(ID, 0, createOrigin(2), 0, Set.of(alert.kind())));
+    assertThat(
+            LegacyRules.convertRequest(
+                withdrawal.withShownAlerts(List.of(ShownAlert.fromAlert(alert)))))
+        .isEqualTo(withdrawal);
+  }
+}

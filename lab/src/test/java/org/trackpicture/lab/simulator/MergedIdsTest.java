@@ -1,0 +1,451 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Alert;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Receipt;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * The cases that {@link TrackModelTest} leaves open: contradictions, feeds, validities and races.
+ */
+class MergedIdsTest {
+  private static final long EXPIRY_MILLIS = 30_000;
+  private static final int LATITUDE = 500_000;
+  private static final int FAR_LATITUDE = 900_000;
+  private static final Description AIRCRAFT = new Description(Domain.AIR, null, null, null);
+  private static final Description ADDRESSED = AIRCRAFT.withValue(Field.ICAO_ADDRESS, "4B1908");
+  private static final Description EMERGENCY = AIRCRAFT.withValue(Field.COT_TYPE, "b-a-o-tbl");
+
+  private final ScriptedCluster script =
+      new ScriptedCluster(
+          List.of(LinkClass.LAN, LinkClass.LAN, LinkClass.SATELLITE), EXPIRY_MILLIS, 1);
+  private final SimulatedCluster cluster = script.cluster;
+  private final Machine distantPost = cluster.getMachine(2);
+  private String primaryId = addId(script.workload.getTrackId(1, 100));
+  private String aliasId = addId(script.workload.getTrackId(2, 100));
+
+  @Test
+  void dropThatWasDecidedBeforeAMergeLeavesThePrimary() {
+    submitRequest(createReport(primaryId, EMERGENCY.withValue(Field.LABEL, "MEDIC")));
+    submitRequest(createReport(aliasId, AIRCRAFT.withValue(Field.SQUAWK, "1200")));
+    Request drop = new Request.Drop(aliasId, 0, script.workload.createOrigin());
+    script.runForMillis(1_000);
+    mergeTracks();
+
+    assertThat(submitRequest(drop)).isInstanceOf(Result.Saved.class);
+
+    assertThat(getAttributes(primaryId).alerts())
+        .singleElement()
+        .matches(alert -> !alert.isOrderUncertain());
+    assertThat(getAttributes(primaryId).values())
+        .isEqualTo(AIRCRAFT.withValue(Field.LABEL, "MEDIC"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropNeverEndsAnAlertThatItsPostShowedOnlyAfterwards(boolean isWithdrawal) {
+    submitRequest(createReport(primaryId, AIRCRAFT));
+    submitAhead(createReport(primaryId, EMERGENCY));
+    assertThat(distantPost.getProcess().getPicture().get(primaryId).attributes().isAlert())
+        .isFalse();
+    Request drop =
+        isWithdrawal
+            ? new Request.Withdrawal(primaryId, "tak", getTimeMillis(), true).toOperatorRequest()
+            : new Request.Drop(primaryId, 7, script.workload.createOrigin());
+    script.runForMillis(2_000);
+
+    for (Machine machine : List.of(distantPost, distantPost, cluster.getMachine(0))) {
+      submitAt(machine, drop);
+      script.runForMillis(1_000);
+      assertThat(getAttributes(primaryId).alerts())
+          .singleElement()
+          .matches(Alert::isOrderUncertain);
+    }
+  }
+
+  @Test
+  void dropOfAnEarlierEmergencyLeavesANewOneUncertain() {
+    submitRequest(createReport(primaryId, EMERGENCY));
+    Request delayed =
+        new Receipt(Receipt.Channel.COT, getTimeMillis())
+            .stampRequest(createReport(primaryId, EMERGENCY));
+    script.runForMillis(6_000);
+    submitRequest(new Request.Drop(primaryId, 0, script.workload.createOrigin()));
+    assertThat(getTrack(primaryId).dropped()).isTrue();
+
+    submitRequest(delayed);
+
+    assertThat(getAttributes(primaryId).alerts()).singleElement().matches(Alert::isOrderUncertain);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keyIsRecognizedAfterAMergeOrASeparation(boolean isFirstMerged) {
+    reportBoth(AIRCRAFT);
+    if (isFirstMerged) mergeTracks();
+    Origin first = script.workload.createOrigin();
+    submitRequest(new Request.Amendment(aliasId, 7, first, 1, false, null, true, "OLD"));
+    if (isFirstMerged) submitDecision(aliasId, "");
+    amendLabel(aliasId, "NEW");
+    if (!isFirstMerged) mergeTracks();
+
+    Result result =
+        submitRequest(
+            new Request.Amendment(
+                aliasId, 7, script.workload.createOrigin(), 1, false, null, true, "OLD"));
+
+    assertThat(result.firstDecidedAtMillis()).isEqualTo(first.decidedAtMillis());
+    assertThat(getAttributes(isFirstMerged ? aliasId : primaryId).operatorLabel()).isEqualTo("NEW");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedOrAlertingSensorEndsAFalseAutomaticMerge(boolean isAlert) {
+    reportBoth(ADDRESSED);
+    waitForAliases(1);
+    Request.Report delayed = createReport(aliasId, isAlert ? EMERGENCY : ADDRESSED, FAR_LATITUDE);
+    script.runForMillis(8_000);
+    submitRequest(createReport(primaryId, ADDRESSED));
+
+    submitRequest(delayed);
+
+    assertSeparated();
+    assertThat(getAttributes(aliasId).isAlert()).isEqualTo(isAlert);
+    assertThat(getAttributes(primaryId).isAlert()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterExerciseMarkOrAffiliationEndsAnAutomaticMerge(boolean isExercise) {
+    submitRequest(
+        createReport(primaryId, ADDRESSED.withValue(Field.AFFILIATION, Affiliation.FRIEND)));
+    submitRequest(createReport(aliasId, ADDRESSED));
+    waitForAliases(1);
+
+    submitRequest(
+        createReport(
+            aliasId,
+            isExercise
+                ? ADDRESSED.withValue(Field.EXERCISE, true)
+                : ADDRESSED.withValue(Field.AFFILIATION, Affiliation.HOSTILE)));
+
+    assertSeparated();
+    assertThat(getAttributes(primaryId).isExercise()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoIdsThatContradictEachOtherNeverJoinOneThird(boolean isByAddress) {
+    String thirdId = addId(script.workload.getTrackId(2, 101));
+    Description base = isByAddress ? ADDRESSED : AIRCRAFT;
+    Field field = isByAddress ? Field.AFFILIATION : Field.LABEL;
+    submitRequest(createReport(primaryId, base));
+    submitAll(
+        List.of(
+            createReport(
+                aliasId, base.withValue(field, isByAddress ? Affiliation.FRIEND : "VIPER1")),
+            createReport(
+                thirdId, base.withValue(field, isByAddress ? Affiliation.HOSTILE : "VIPER2"))));
+    submitAll(
+        List.of(
+            Request.Merge.createAutomatic(aliasId, primaryId, getTimeMillis()),
+            Request.Merge.createAutomatic(thirdId, primaryId, getTimeMillis())));
+
+    assertThat(getAttributes(primaryId).getMergedIds()).hasSize(1);
+  }
+
+  @Test
+  void ownerRefusesAnExerciseThatTheOperatorsPostDoesNotShowYet() {
+    submitRequest(createReport(primaryId, AIRCRAFT));
+    submitAhead(createReport(aliasId, AIRCRAFT.withValue(Field.EXERCISE, true)));
+    assertThat(distantPost.getProcess().getPicture()).doesNotContainKey(aliasId);
+
+    Result result = submitAt(distantPost, createDecision(aliasId, primaryId));
+
+    assertThat(result).isInstanceOf(Result.Refused.class).asString().contains("is an exercise");
+    assertSeparated();
+  }
+
+  @Test
+  void seventeenIdsMergeByTheirAddressAndAnotherIsRefused() {
+    List<Request> reports = new ArrayList<>(List.of(createReport(primaryId, ADDRESSED)));
+    IntStream.range(0, 16)
+        .forEach(
+            index ->
+                reports.add(
+                    createReport(addId(script.workload.getTrackId(2, 200 + index)), ADDRESSED)));
+    submitAll(reports);
+    waitForAliases(16);
+    submitRequest(createReport(aliasId, AIRCRAFT));
+
+    assertThat(submitDecision(aliasId, primaryId))
+        .isInstanceOf(Result.Refused.class)
+        .asString()
+        .contains("limit of 16");
+  }
+
+  @Test
+  void mergeIsNotSavedIfItsPrimaryIsDroppedMeanwhile() {
+    reportBoth(AIRCRAFT);
+    submitAhead(new Request.Drop(primaryId, 0, script.workload.createOrigin()));
+    assertThat(distantPost.getProcess().getPicture().get(primaryId).dropped()).isFalse();
+
+    assertThat(submitAt(distantPost, createDecision(aliasId, primaryId)))
+        .isInstanceOf(Result.Refused.class);
+  }
+
+  @Test
+  void operatorsMergeOvertakesAutomaticOnes() {
+    reportBoth(AIRCRAFT);
+    List<Request> reports = new ArrayList<>();
+    for (int index = 0; index < 8_000; index++) {
+      String id = addId(script.workload.getTrackId(1 + index % 2, 1_000 + index));
+      reports.add(
+          createReport(id, AIRCRAFT.withValue(Field.ICAO_ADDRESS, "%06X".formatted(1 + index / 2)))
+              .moveTo(id, "sensor" + index % 2));
+    }
+    cluster.getMachine(0).getProcess().submitRequests(reports, results -> {});
+    script.runForMillis(1_500);
+
+    assertThat(submitDecision(aliasId, primaryId)).isInstanceOf(Result.Saved.class);
+    assertThat(getAttributes(primaryId).getMergedIds()).containsExactly(aliasId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void radarsEndOfTrackLeavesTheAircraftToTheOtherRadar(boolean endsAlias) {
+    useTrackNumbers();
+    mergeAmendedTracks();
+    String endedId = endsAlias ? aliasId : primaryId;
+    submitRequest(
+        new Receipt(Receipt.Channel.FEED, getTimeMillis())
+            .stampRequest(
+                new Request.Withdrawal(endedId, "sensor of " + endedId, getTimeMillis(), false)));
+    assertThat(getAttributes(primaryId).isWithdrawn()).isFalse();
+
+    submitRequest(createReport(endsAlias ? primaryId : aliasId, AIRCRAFT));
+
+    assertThat(getAttributes(primaryId).operatorLabel()).isEqualTo("BANDIT");
+    assertThat(getAttributes(primaryId).getMergedIds()).containsExactly(aliasId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void feedsLateReuseLeavesTheAlertAndTheAmendmentToTheEarlierObject(boolean reusesAlias) {
+    mergeAmendedTracks();
+    String reusedId = reusesAlias ? aliasId : primaryId;
+    String otherId = reusesAlias ? primaryId : aliasId;
+    submitRequest(createReport(reusedId, EMERGENCY));
+    Request.Report reuse =
+        createReport(reusedId, AIRCRAFT, FAR_LATITUDE)
+            .withQuality(Quality.NONE.withNewTrack())
+            .withReceipt(new Receipt(Receipt.Channel.FEED, 0));
+    script.runForMillis(1_000);
+    submitRequest(createReport(otherId, EMERGENCY.withValue(Field.COT_TYPE, "b-a-g")));
+
+    submitRequest(reuse);
+
+    assertSeparated();
+    assertThat(getTrack(reusedId).observation()).isEqualTo(reuse.observation());
+    assertThat(getAttributes(reusedId).alerts()).isEmpty();
+    assertThat(getAttributes(reusedId).operatorLabel()).isNull();
+    assertThat(getAttributes(otherId).alerts()).hasSize(2);
+    assertThat(getAttributes(otherId).operatorLabel()).isEqualTo("BANDIT");
+  }
+
+  @Test
+  void aliasThatReturnsFarAwayIsAnotherObjectThanTheDroppedTrack() {
+    mergeAmendedTracks();
+    submitRequest(new Request.Drop(primaryId, 0, script.workload.createOrigin()));
+
+    submitRequest(createReport(aliasId, AIRCRAFT, FAR_LATITUDE));
+    submitRequest(createReport(aliasId, AIRCRAFT, FAR_LATITUDE));
+
+    assertThat(getTrack(primaryId).dropped()).isTrue();
+    assertThat(getTrack(aliasId).observation().latitude()).isEqualTo(FAR_LATITUDE);
+    assertThat(getAttributes(aliasId).operatorLabel()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aliasLastsForItsOwnValidity(boolean isPrimaryReported) {
+    submitRequest(
+        createReport(aliasId, AIRCRAFT).withQuality(new Quality(Accuracy.NONE, 3_600, false)));
+    script.runForMillis(8_000);
+    submitRequest(createReport(primaryId, AIRCRAFT));
+    mergeTracks();
+
+    runForExpiry(isPrimaryReported ? List.of(primaryId) : List.of());
+
+    assertThat(getAttributes(isPrimaryReported ? primaryId : aliasId).getMergedIds())
+        .hasSize(isPrimaryReported ? 1 : 0);
+  }
+
+  @Test
+  void expiryOfAnAliasMovesNothing() {
+    submitRequest(createReport(primaryId, EMERGENCY));
+    Request.Report last = createReport(aliasId, AIRCRAFT, LATITUDE + 100);
+    submitRequest(last);
+    mergeTracks();
+
+    runForExpiry(List.of());
+
+    assertThat(getAttributes(primaryId).getMergedIds()).isEmpty();
+    assertThat(getTrack(primaryId).observation()).isEqualTo(last.observation());
+  }
+
+  @Test
+  void aliasThatNeverMovedItsTrackReturnsWithItsNameAtANewOwner() {
+    submitRequest(createReport(aliasId, AIRCRAFT.withValue(Field.LABEL, "NAME")));
+    submitRequest(createReport(primaryId, AIRCRAFT));
+    mergeTracks();
+    runForExpiry(List.of(primaryId, aliasId));
+    cluster.getMachine(cluster.getGrant(1).owner().postId()).crashProcess();
+    script.healAndConverge();
+
+    submitDecision(aliasId, "");
+
+    assertThat(getAttributes(aliasId).label()).isEqualTo("NAME");
+  }
+
+  private void useTrackNumbers() {
+    primaryId = addId(TrackState.TRACK_NUMBER_PREFIX + "1:17");
+    aliasId = addId(TrackState.TRACK_NUMBER_PREFIX + "2:17");
+  }
+
+  private String addId(String trackId) {
+    cluster.history.mergeableIds.add(trackId);
+    cluster.history.addPossibleDrop(trackId, Long.MAX_VALUE);
+    return trackId;
+  }
+
+  private void mergeAmendedTracks() {
+    reportBoth(AIRCRAFT);
+    mergeTracks();
+    amendLabel(primaryId, "BANDIT");
+  }
+
+  private void mergeTracks() {
+    assertThat(submitDecision(aliasId, primaryId)).isInstanceOf(Result.Saved.class);
+    waitForAliases(1);
+  }
+
+  private void waitForAliases(int aliasCount) {
+    script.runUntil(
+        "the primary lists its aliases",
+        () -> getAttributes(primaryId).getMergedIds().size() == aliasCount);
+  }
+
+  private void assertSeparated() {
+    script.runForMillis(5_000);
+    assertThat(getAttributes(primaryId).getMergedIds()).isEmpty();
+    assertThat(getTrack(aliasId).dropped()).isFalse();
+  }
+
+  /** The alias's sensor is less accurate. */
+  private void runForExpiry(List<String> reportedIds) {
+    Quality coarse = new Quality(new Accuracy(200, Double.NaN, Double.NaN, Double.NaN), 0, false);
+    long endMillis = getTimeMillis() + EXPIRY_MILLIS + 10_000;
+    while (getTimeMillis() < endMillis) {
+      submitAll(
+          reportedIds.stream()
+              .<Request>map(
+                  id ->
+                      createReport(id, AIRCRAFT)
+                          .withQuality(id.equals(aliasId) ? coarse : Quality.NONE))
+              .toList());
+    }
+  }
+
+  private void reportBoth(Description description) {
+    submitAll(List.of(createReport(primaryId, description), createReport(aliasId, description)));
+  }
+
+  private void amendLabel(String trackId, String label) {
+    submitRequest(
+        new Request.Amendment(
+            trackId, 0, script.workload.createOrigin(), false, null, true, label));
+  }
+
+  private Result submitDecision(String trackId, String otherId) {
+    return submitRequest(createDecision(trackId, otherId));
+  }
+
+  private Request createDecision(String trackId, String otherId) {
+    return new Request.Merge(trackId, 0, script.workload.createOrigin(), 0, otherId);
+  }
+
+  /** Returns once every post shows the effect. */
+  private Result submitRequest(Request request) {
+    Result result = submitAt(cluster.getMachine(0), request);
+    script.runForMillis(2_000);
+    return result;
+  }
+
+  private void submitAll(List<Request> requests) {
+    requests.forEach(
+        request ->
+            cluster.getMachine(0).getProcess().submitRequests(List.of(request), results -> {}));
+    script.runForMillis(2_000);
+  }
+
+  /** Returns once the owner has {@code request}, and before any post shows it. */
+  private void submitAhead(Request request) {
+    cluster.getMachine(0).getProcess().submitRequests(List.of(request), results -> {});
+    script.runForMillis(100);
+  }
+
+  private Result submitAt(Machine machine, Request request) {
+    Submission submission = new Submission(machine.getProcess(), request, 0);
+    machine
+        .getProcess()
+        .submitRequests(List.of(request), results -> submission.result = results.get(0));
+    return script.awaitResult(submission);
+  }
+
+  private TrackState getTrack(String trackId) {
+    return distantPost.getProcess().getPicture().get(trackId);
+  }
+
+  /** Fails unless the track is live. */
+  private Attributes getAttributes(String trackId) {
+    assertThat(getTrack(trackId).dropped()).as("%s is dropped", trackId).isFalse();
+    return getTrack(trackId).attributes();
+  }
+
+  private Request.Report createReport(String trackId, Description description) {
+    return createReport(trackId, description, LATITUDE);
+  }
+
+  private Request.Report createReport(String trackId, Description description, int latitude) {
+    long time = cluster.settings.precision().toTime(getTimeMillis());
+    return new Request.Report(
+        trackId,
+        new Observation(time, latitude, 100_000, 100, 0, 0),
+        "sensor of " + trackId,
+        description,
+        Quality.NONE);
+  }
+
+  private long getTimeMillis() {
+    return cluster.scheduler.getTrueWallMillis();
+  }
+}
