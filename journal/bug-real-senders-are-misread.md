@@ -12,7 +12,7 @@ LATEST raised nothing.
 **Fix.** `AsterixAdsbValues` completes records as SBS does. The item has at most two bytes. A sender in distress reports its last
 position as a coarse one. The codes 1, 2, 4 and 10 are ignored. TEST is a word, NOT A TEST raises an emergency, and an
 acknowledgement does not. `MOB OFF` followed by a location ends nothing. A vehicle's address type sets the land domain, and a
-declaration or a bare ampersand in a TAK message's detail is repaired.
+declaration or a bare ampersand in a TAK message's detail is repaired. Several mesh messages can share a connection.
 
 **Rejected or failed.** CAT062's surface bit sets no domain, because taxiing aircraft have it too. A split plot is of a real
 aircraft, and stays.

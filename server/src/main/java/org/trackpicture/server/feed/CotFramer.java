@@ -71,10 +71,13 @@ final class CotFramer extends ByteToMessageDecoder {
     }
   }
 
-  /** A message with the mesh header has no length, and ends with its connection. */
+  /**
+   * A message with the mesh header has no length, and ends at the next header or with its
+   * connection.
+   */
   private void decodeProtobuf(ChannelHandlerContext context, ByteBuf input, List<Object> frames) {
     long frameLength =
-        TakProtobuf.hasMeshHeader(input) ? input.readableBytes() + 1 : findFrameLength(input);
+        TakProtobuf.hasMeshHeader(input) ? findMeshLength(input) : findFrameLength(input, 0);
     if (frameLength > FeedProtocol.MAX_COT_EVENT_BYTES) {
       skippedByteCount = TakProtobuf.hasMeshHeader(input) ? Long.MAX_VALUE : frameLength;
       context.fireExceptionCaught(createLengthError());
@@ -84,11 +87,27 @@ final class CotFramer extends ByteToMessageDecoder {
     }
   }
 
-  /** Returns 0 until the varint after the first byte is complete. */
-  private static long findFrameLength(ByteBuf input) {
+  /**
+   * Each field of a message has a length, and no tag equals the header's first byte. Returns more
+   * than is readable until the next header has arrived.
+   */
+  private static long findMeshLength(ByteBuf input) {
+    long offset = TakProtobuf.MESH_HEADER.length;
+    while (offset < input.readableBytes()) {
+      if (input.getByte(input.readerIndex() + (int) offset) == TakProtobuf.MAGIC) {
+        return offset;
+      }
+      long fieldLength = findFrameLength(input, (int) offset);
+      offset += fieldLength == 0 ? input.readableBytes() : fieldLength;
+    }
+    return input.readableBytes() + 1L;
+  }
+
+  /** Returns 0 until the varint after the byte at {@code offset} is complete. */
+  private static long findFrameLength(ByteBuf input, int offset) {
     long messageLength = 0;
-    for (int index = 1; index < input.readableBytes(); index++) {
-      int part = input.getByte(input.readerIndex() + index);
+    for (int index = 1; offset + index < input.readableBytes(); index++) {
+      int part = input.getByte(input.readerIndex() + offset + index);
       messageLength |= (part & 0x7FL) << (7 * (index - 1));
       if (part >= 0 || index == MAX_VARINT_BYTES) {
         return index + 1 + messageLength;

@@ -169,7 +169,8 @@ class FeedServerTest {
   }
 
   @AfterEach
-  void closeAuditLog() throws IOException {
+  void closeResources() throws IOException {
+    post.close();
     if (auditLog != null) {
       auditLog.close();
     }

@@ -52,12 +52,13 @@ class TakProtobufTest {
   @Test
   void messagesEqualTheirXmlHoweverTheStreamIsSplit() {
     byte[] stream =
-        parseHex(formatHex(XML + "\n") + STREAM_FRAME + STREAM_FRAME + "bf01bf" + MESSAGE);
+        parseHex(
+            formatHex(XML + "\n") + STREAM_FRAME + STREAM_FRAME + ("bf01bf" + MESSAGE).repeat(2));
     for (int chunkLength = 1; chunkLength < 9; chunkLength++) {
       sink.reports.clear();
       decodeStream(stream, chunkLength);
 
-      assertThat(sink.reports).hasSize(4).containsOnly(sink.reports.get(0));
+      assertThat(sink.reports).hasSize(5).containsOnly(sink.reports.get(0));
       assertThat(sink.others).containsOnly("received");
     }
   }
