@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.trackpicture.core.post.PostListener;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +29,9 @@ final class Machine {
 
   /** Whether a wrong clock or a second process can have used a higher incarnation number. */
   boolean hasAmbiguousIncarnations;
+
+  /** Also gets the picture and the peers' unsaved facts, as a server does. */
+  @Nullable PostListener hostListener;
 
   private record BackupLink(AccessLink uplink, AccessLink downlink) {}
 

@@ -341,6 +341,7 @@ final class SimulatedProcess {
     public void onTrack(TrackState track) {
       cluster.writeTrace("%s shows %s", machine, track);
       machine.processor.addWork(SimulatedProcessor.SHOWN_UPDATE_MICROS);
+      if (machine.hostListener != null) machine.hostListener.onTrack(track);
       if (track.id().hashCode() % cluster.trackSampling != 0) return;
       TrackState previous = picture.put(track.id(), track);
       notifyInvariants(invariant -> invariant.onShown(SimulatedProcess.this, previous, track));
@@ -349,11 +350,14 @@ final class SimulatedProcess {
     @Override
     public void onUnsavedFacts(int senderId, List<UnsavedFactsExchange.Entry> entries) {
       entries.forEach(entry -> unsavedFactsById.put(entry.trackId(), entry.facts()));
+      if (machine.hostListener != null) machine.hostListener.onUnsavedFacts(senderId, entries);
     }
 
     /** The stored picture is marked as unconfirmed, so no promise covers it. */
     @Override
-    public void onStoredPicture(List<TrackState> tracks) {}
+    public void onStoredPicture(List<TrackState> tracks) {
+      if (machine.hostListener != null) machine.hostListener.onStoredPicture(tracks);
+    }
 
     @Override
     public void onRoster(Roster newRoster) {

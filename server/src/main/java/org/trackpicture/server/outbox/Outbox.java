@@ -98,11 +98,12 @@ public final class Outbox implements AutoCloseable {
     file = new OutboxFile(path);
     file.readEntries().forEach(this::publishEntries);
     entriesById.values().forEach(track -> showEntries(track.getPendingEntries()));
-    timer =
-        new PeriodicTask(
-            "outbox-timer",
-            ATTEMPT_INTERVAL_MILLIS,
-            () -> CompletableFuture.runAsync(this::startAttempt, executor).join());
+    timer = new PeriodicTask("outbox-timer", ATTEMPT_INTERVAL_MILLIS, this::submitEntries);
+  }
+
+  /** Starts an attempt unless one is running, as a timer does twice a second. */
+  public void submitEntries() {
+    CompletableFuture.runAsync(this::startAttempt, executor).join();
   }
 
   /** Returns each track's summary, in the order of their decisions. */
@@ -127,8 +128,7 @@ public final class Outbox implements AutoCloseable {
    */
   public CompletableFuture<Optional<OutboxEntry>> addEntry(OutboxEntry entry) {
     String trackId = entry.trackId();
-    return runAfterAttempt(
-        trackId,
+    return CompletableFuture.supplyAsync(
         () -> {
           TrackEntries held = entriesById.get(trackId);
           OutboxEntry finished = finishedEntriesByOperationId.get(entry.operationId());
@@ -145,7 +145,7 @@ public final class Outbox implements AutoCloseable {
             showEntries(List.of(entry));
           }
           return findEntry(trackId);
-        });
+        }, executor);
   }
 
   /** Cancels the track's entries unless one can have been saved. Completes with their new state. */
@@ -258,7 +258,7 @@ public final class Outbox implements AutoCloseable {
         : entry.correctTimes(post);
   }
 
-  /** No track has changed since the attempt began, so its pending entries are still these. */
+  /** Since the attempt began, its tracks have only gained entries. */
   private void applyResults(List<OutboxEntry> entries, List<Result> results) {
     IdentityHashMap<OutboxEntry, OutboxEntry> changedByEntry = new IdentityHashMap<>();
     for (int index = 0; index < entries.size(); index++) {

@@ -22,12 +22,12 @@ import org.trackpicture.core.track.TrackState;
  */
 record RequestCompaction(Precision precision) {
   /** An owner follows this many consecutive reports that agree, wherever it has the track. */
-  private static final int RUN_LENGTH = 3;
+  private static final int CONFIRMATION_COUNT = 3;
 
   /**
    * @param requests those of one track, in the order of their arrival
-   * @param isMinimal whether to keep only the last of reports that agree. The owner then needs the
-   *     source's next reports to confirm a relocation.
+   * @param isMinimal whether to keep only what gives the last position and values. The owner then
+   *     needs the source's next reports to confirm a relocation.
    */
   List<PendingRequest> findRedundant(
       List<PendingRequest> requests, String source, boolean isMinimal) {
@@ -42,47 +42,60 @@ record RequestCompaction(Precision precision) {
         }
       }
     }
-    List<PendingRequest> redundant = findCoveredReports(reports, isMinimal);
-    names.sort(
-        Comparator.comparingLong(
-            name -> ((Request.Naming) name.request).origin().decidedAtMillis()));
-    redundant.addAll(names.subList(0, Math.max(0, names.size() - 1)));
+    List<PendingRequest> redundant = new ArrayList<>();
+    // A run is a sequence of reports of which each can be reached from the previous one.
+    int runEnd = reports.size();
+    for (int index = runEnd - 1; index >= 0; index--) {
+      if (index == 0 || !isContinuedBy(getReport(reports, index - 1), getReport(reports, index))) {
+        if (isMinimal && runEnd - index > 1) {
+          addCoveredReports(reports.subList(0, runEnd), 0, new BitSet(), redundant);
+          break;
+        }
+        compactRun(reports.subList(index, runEnd), index > 0, redundant);
+        runEnd = index;
+      }
+    }
+    if (names.size() > 2) {
+      names.sort(
+          Comparator.comparingLong(
+              name -> ((Request.Naming) name.request).origin().decidedAtMillis()));
+      redundant.addAll(names.subList(1, names.size() - 1));
+    }
     return redundant;
   }
 
-  private List<PendingRequest> findCoveredReports(
-      List<PendingRequest> pendings, boolean isMinimal) {
-    List<Request.Report> reports =
-        pendings.stream().map(pending -> (Request.Report) pending.request).toList();
-    int runLength = isMinimal ? 2 : RUN_LENGTH;
-    int runEnd = findLastRunEnd(reports, runLength);
-    List<PendingRequest> covered = new ArrayList<>();
-    if (runEnd < 0) {
-      return covered;
+  /**
+   * An owner can refuse the first reports of a run, and takes all from the one that confirms them.
+   * That can be any later one, unless its time also tells the owner that a track number is reused.
+   */
+  private static void compactRun(
+      List<PendingRequest> run, boolean followsJump, List<PendingRequest> redundant) {
+    int doubtfulCount = CONFIRMATION_COUNT - 1;
+    if (run.size() > CONFIRMATION_COUNT) {
+      boolean isTrackNumber = getReport(run, 0).trackId().startsWith(TrackState.TRACK_NUMBER_PREFIX);
+      addCoveredReports(
+          run,
+          isTrackNumber ? CONFIRMATION_COUNT : doubtfulCount,
+          findFirstStatements(run, followsJump ? doubtfulCount : 0),
+          redundant);
     }
-    BitSet firstStatements = isMinimal ? new BitSet() : findFirstStatements(reports);
-    int firstKeptIndex = isMinimal ? runEnd : runEnd - runLength + 1;
-    // A report that stays anyway can begin the run.
-    if (firstKeptIndex > 0
-        && firstStatements.get(firstKeptIndex - 1)
-        && isContinuedBy(reports.get(firstKeptIndex - 1), reports.get(firstKeptIndex + 1))) {
-      firstKeptIndex++;
-    }
-    long maxTime = reports.get(firstKeptIndex).observation().time();
+  }
+
+  private static void addCoveredReports(
+      List<PendingRequest> run, int firstIndex, BitSet keptIndexes, List<PendingRequest> redundant) {
     KeptReports kept = new KeptReports();
-    for (int index = runEnd; index >= 0; index--) {
-      Request.Report report = reports.get(index);
-      if (index < firstKeptIndex
-          && report.observation().time() <= maxTime
-          && kept.coversReport(report)
-          && !firstStatements.get(index)
-          && !canShowReuse(reports, index)) {
-        covered.add(pendings.get(index));
+    for (int index = run.size() - 1; index >= firstIndex; index--) {
+      Request.Report report = getReport(run, index);
+      if (!keptIndexes.get(index) && !report.quality().startsTrack() && kept.coversReport(report)) {
+        redundant.add(run.get(index));
       } else {
         kept.addReport(report);
       }
     }
-    return covered;
+  }
+
+  private static Request.Report getReport(List<PendingRequest> reports, int index) {
+    return (Request.Report) reports.get(index).request;
   }
 
   /** What the later reports that remain state. */
@@ -93,6 +106,7 @@ record RequestCompaction(Precision precision) {
     private final Set<Field> fields = EnumSet.noneOf(Field.class);
     private boolean hasOrdinaryReport;
     private double minErrorMetres = Double.MAX_VALUE;
+    private long lastTime = Long.MIN_VALUE;
 
     private void addReport(Request.Report report) {
       if (report.isAlert()) {
@@ -105,7 +119,10 @@ record RequestCompaction(Precision precision) {
           fields.add(field);
         }
       }
-      minErrorMetres = Math.min(minErrorMetres, Kinematics.getErrorMetres(report.quality()));
+      lastTime = Math.max(lastTime, report.observation().time());
+      if (report.hasFix()) {
+ minErrorMetres = Math.min(minErrorMetres, Kinematics.getErrorMetres(report.quality()));
+}
     }
 
     /** An alert keeps no track live, and a coarse position does not replace a good one. */
@@ -116,8 +133,10 @@ record RequestCompaction(Precision precision) {
         }
       }
       return (report.isAlert() ? alertTypes.contains(getAlertType(report)) : hasOrdinaryReport)
-          && Kinematics.COARSE_ACCURACY_RATIO * Kinematics.getErrorMetres(report.quality())
-              > minErrorMetres;
+          && report.observation().time() <= lastTime
+          && (!report.hasFix()
+              || Kinematics.COARSE_ACCURACY_RATIO * Kinematics.getErrorMetres(report.quality())
+                  > minErrorMetres);
     }
 
     private static boolean claimsField(Request.Report report, Field field) {
@@ -130,28 +149,15 @@ record RequestCompaction(Precision precision) {
     }
   }
 
-  /** Returns the index of the last report that ends {@code runLength} which agree, or -1. */
-  private int findLastRunEnd(List<Request.Report> reports, int runLength) {
-    int runEnd = reports.size() - 1;
-    for (int index = runEnd - 1; index >= 0; index--) {
-      if (!isContinuedBy(reports.get(index), reports.get(index + 1))) {
-        runEnd = index;
-      } else if (runEnd - index + 1 == runLength) {
-        return runEnd;
-      }
-    }
-    return -1;
-  }
-
   /**
    * The source that has first stated a field wins a conflict, and the first receipt of an alert
    * orders it against removals.
    */
-  private static BitSet findFirstStatements(List<Request.Report> reports) {
+  private static BitSet findFirstStatements(List<PendingRequest> reports, int firstIndex) {
     BitSet indexes = new BitSet();
     Set<Object> statements = new HashSet<>();
-    for (int index = 0; index < reports.size(); index++) {
-      Request.Report report = reports.get(index);
+    for (int index = firstIndex; index < reports.size(); index++) {
+      Request.Report report = getReport(reports, index);
       for (Field field : Field.ALL) {
         Object value = report.description().getValue(field);
         if (value != null
@@ -164,20 +170,9 @@ record RequestCompaction(Precision precision) {
     return indexes;
   }
 
-  /** An owner also takes a confirmed jump of a sensor's track number for another object. */
-  private boolean canShowReuse(List<Request.Report> reports, int index) {
-    Request.Report report = reports.get(index);
-    return report.quality().startsTrack()
-        || (report.trackId().startsWith(TrackState.TRACK_NUMBER_PREFIX)
-            && IntStream.rangeClosed(Math.max(0, index - RUN_LENGTH), index)
-                .anyMatch(first -> !isContinuedBy(reports.get(first), reports.get(first + 1))));
-  }
-
   /** Another source can have stated the domain, so the slowest one stands for none. */
   private boolean isContinuedBy(Request.Report earlier, Request.Report later) {
-    return later.observation().time() > earlier.observation().time()
-        && later.hasFix()
-        && Kinematics.isReachable(
+    return !earlier.hasFix() || !later.hasFix() || Kinematics.isReachable(
             precision,
             later.domain() == null || later.domain() == Domain.UNKNOWN
                 ? Domain.SEA
