@@ -150,6 +150,7 @@ class OutageEquivalenceTest {
       assertThat(server.getStatus().state()).isEqualTo(PostStatus.State.CONNECTED);
       assertThat(server.outbox.getEntries()).isEmpty();
       for (SimulatedServer each : List.of(server, peer)) {
+        each.waitForContactsToEnd();
         for (LocalContact contact : each.fanOut.getLocalContacts().getContacts()) {
           remainingContacts.add(
               List.of(contact.state().id(), contact.hasUnsavedPosition(), contact.unsavedAlerts()).toString());

@@ -102,6 +102,13 @@ final class SimulatedServer implements PostHandle, PostListener {
     }
   }
 
+  /** The fan-out checks the contacts' times once per second of real time. */
+  void waitForContactsToEnd() throws InterruptedException {
+    for (int count = 0; count < 2_000 && !fanOut.getLocalContacts().getContacts().isEmpty(); count++) {
+      Thread.sleep(10);
+    }
+  }
+
   /** Stops the server and its post as a SIGTERM does. */
   void stopServer() throws Exception {
     fanOut.awaitCycle().join();

@@ -154,6 +154,11 @@ record ContactView(String trackId, @Nullable TrackState saved, List<UnsavedFacts
   private static boolean isExpired(LocalContact contact, EncodingContext context) {
     TrackState state = contact.state();
     ClusterSettings settings = context.settings();
+    // A post that has just started can have a clock that is ahead.
+    if (context.status().state() == PostStatus.State.RECOVERING
+        && context.nowMillis() - context.status().stateSinceMillis() < STALE_RETENTION_MILLIS) {
+      return false;
+    }
     if (contact.isKnown() || state.attributes().lineage().enteredAtMillis() != 0) {
       return settings.isExpired(state, context.nowMillis())
           && (!contact.isKnown() || hasCaughtUp(0, context));

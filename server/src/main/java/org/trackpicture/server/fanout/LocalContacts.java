@@ -1,5 +1,6 @@
 package org.trackpicture.server.fanout;
 
+import java.util.function.UnaryOperator;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -142,17 +143,16 @@ public final class LocalContacts {
 
   /** Replaces this post's manual entries of {@code trackId}. */
   public void replaceEntries(String trackId, List<Request> entries) {
-    inputs.addInput(
-        Priority.REQUIRED,
-        0,
-        context -> {
-          putFacts(
-              getFacts(trackId, context)
-                  .replaceFacts(UnsavedFacts.MANUAL_ENTRIES, TrackFacts.NONE, context)
-                  .withRetraction(context),
-              true);
-          entries.forEach(entry -> applyRequest(entry, new Result.Unknown(), context));
-        });
+    replaceRequests(trackId, UnsavedFacts.MANUAL_ENTRIES, held -> TrackFacts.NONE, entries);
+  }
+
+  /** Replaces the alerts and withdrawals of {@code trackId} that this post's feeds have received. */
+  public void replaceFeedEvents(String trackId, List<Request> events) {
+    replaceRequests(
+        trackId,
+        UnsavedFacts.THIS_POST,
+        held -> held.selectEvents(event -> event.receipts().lastFeedMillis() == 0),
+        events);
   }
 
   /**
@@ -272,6 +272,21 @@ public final class LocalContacts {
 
   int getShard(String trackId) {
     return settings.shardMap().getShard(trackId);
+  }
+
+  private void replaceRequests(
+      String trackId, int senderId, UnaryOperator<TrackFacts> retraction, List<Request> requests) {
+    inputs.addInput(
+        Priority.REQUIRED,
+        0,
+        context -> {
+          UnsavedFacts held = getFacts(trackId, context);
+          putFacts(
+              held.replaceFacts(senderId, retraction.apply(held.getFacts(senderId)), context)
+                  .withRetraction(context),
+              true);
+          requests.forEach(request -> applyRequest(request, new Result.Unknown(), context));
+        });
   }
 
   private void markAliases(TrackState track) {

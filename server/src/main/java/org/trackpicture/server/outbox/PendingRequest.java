@@ -102,10 +102,13 @@ public final class PendingRequest {
     }
   }
 
-  /** Corrects the times that the post has assigned by a wrong clock. A device's own time stays. */
-  void correctTimes(PostHandle post, Precision precision) {
+  /**
+   * Corrects the times that the post has assigned by a wrong clock, and returns whether it was wrong.
+   * A device's own time stays.
+   */
+  boolean correctTimes(PostHandle post, Precision precision) {
     if (acceptedAt == null) {
-      return;
+      return false;
     }
     boolean isFinal = ProvisionalTime.readTime(post) == null;
     long correctionMillis = acceptedAt.computeCorrectionMillis(post);
@@ -113,6 +116,7 @@ public final class PendingRequest {
       request = shiftTimes(request, acceptedAt, correctionMillis, precision);
     }
     acceptedAt = isFinal ? null : acceptedAt.applyCorrection(correctionMillis);
+    return correctionMillis != 0;
   }
 
   private static Request shiftTimes(

@@ -183,10 +183,10 @@ public final class RetryQueue implements AutoCloseable {
    * drop still needs the positions. Also corrects the times of {@code requests}.
    */
   private List<PendingRequest> findObsolete(List<PendingRequest> requests) {
+    correctTimes(requests);
     List<PendingRequest> obsolete = new ArrayList<>();
     boolean keepsAlert = false;
     for (PendingRequest pending : requests) {
-      pending.correctTimes(post, settings.precision());
       if (isRevoked.test(pending.clientId) || contacts.isDropped(pending.request)) {
         obsolete.add(pending);
       } else {
@@ -197,6 +197,19 @@ public final class RetryQueue implements AutoCloseable {
       obsolete.removeIf(pending -> !isRevoked.test(pending.clientId));
     }
     return obsolete;
+  }
+
+  /** An event with a wrong time of receipt would outlast its saved cancellation in the contact. */
+  private void correctTimes(List<PendingRequest> requests) {
+    boolean correctsEvent = false;
+    for (PendingRequest pending : requests) {
+      correctsEvent |= pending.correctTimes(post, settings.precision()) && pending.isEvent();
+    }
+    if (correctsEvent) {
+      contacts.replaceFeedEvents(
+          requests.get(0).request.trackId(),
+          requests.stream().filter(PendingRequest::isEvent).map(pending -> pending.request).toList());
+    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
