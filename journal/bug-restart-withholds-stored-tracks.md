@@ -1,4 +1,4 @@
-# A restarted post can withhold stored tracks (the rest of K32, open)
+# A restarted post can withhold stored tracks (R49, the rest of K32, partly open)
 
 **Found by** an earlier check of the promises.
 
@@ -14,10 +14,13 @@ marked `unconfirmed`.
 
 Since [a failed disk cannot be told from a crash](bug-stored-picture-after-disk-failure.md), the first case includes every crash.
 
-**Still open.** Streams still omit those tracks. Serving the first case by default would move tracks back. Avoiding that
+A stream with `allow_stale=true` now has those tracks too, and ends when one of their shards catches up, because versions
+and removals cannot continue from a stored track. A TAK client always gets them, since it cannot ask.
+
+**Still open.** Serving the first case by default would move tracks back. Avoiding that
 needs every update on the disk of each post before that post shows it, and a stalled disk would then stop its picture.
 
-**Test.** `ReadStatusApiTest.storedTrackOfAWithheldShardIsServedOnRequest`. `StoredPictureLagTest` has the expected
+**Test.** `ReadStatusApiTest.storedTrackOfAWithheldShardIsServedOnRequest` and `streamHasTheStoredTracksOfAWithheldShard...`. `StoredPictureLagTest` has the expected
 failure.
 
 **Cost.** The stored picture stays in memory while a shard is withheld.

@@ -1,6 +1,5 @@
 package org.trackpicture.lab.simulator;
 
-import org.trackpicture.core.post.PostListener;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +8,7 @@ import org.trackpicture.core.cluster.Bearer;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.post.PostListener;
 import org.trackpicture.lab.cluster.LinkProfile;
 
 /** What outlives a post's process: its link, disk, wall clock and configuration. */

@@ -1,6 +1,5 @@
 package org.trackpicture.lab.simulator;
 
-import org.trackpicture.server.fanout.LocalContact;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -33,13 +32,14 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Role;
+import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.outbox.OutboxEntry;
 import org.trackpicture.server.outbox.ProvisionalTime;
 import org.trackpicture.server.report.SensorReport;
 
 /**
- * Sends the same feed events, outbox entries and removals to two clusters. In one, their post is cut
- * off, alone or with a peer, and restarts before it reconnects. The system property {@code
+ * Sends the same feed events, outbox entries and removals to two clusters. In one, their post is
+ * cut off, alone or with a peer, and restarts before it reconnects. The system property {@code
  * outage.seeds} sets the number of seeds.
  */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -92,7 +92,9 @@ class OutageEquivalenceTest {
     expected.forEach(
         (trackId, track) ->
             assertThat(actual.get(trackId))
-                .as("seed %d, %s after %s", seed, trackId, outage.operationsById.get(trackId.replace("primary", "unit")))
+                .as(
+                    "seed %d, %s after %s",
+                    seed, trackId, outage.operationsById.get(trackId.replace("primary", "unit")))
                 .isEqualTo(track));
     assertThat(outage.remainingContacts).as("seed %d", seed).isEmpty();
     assertThat(outage.client.getBackwardSteps()).as("seed %d", seed).isEmpty();
@@ -124,7 +126,9 @@ class OutageEquivalenceTest {
       script.cluster.invariants.clear();
       postDirectory = directory.resolve("post-" + hasOutage);
       server = new SimulatedServer(script.cluster, getMachine(0), postDirectory);
-      peer = new SimulatedServer(script.cluster, getMachine(1), directory.resolve("peer-" + hasOutage));
+      peer =
+          new SimulatedServer(
+              script.cluster, getMachine(1), directory.resolve("peer-" + hasOutage));
     }
 
     /** Returns what a post that was never cut off shows of each track. */
@@ -153,7 +157,8 @@ class OutageEquivalenceTest {
         each.waitForContactsToEnd();
         for (LocalContact contact : each.fanOut.getLocalContacts().getContacts()) {
           remainingContacts.add(
-              List.of(contact.state().id(), contact.hasUnsavedPosition(), contact.unsavedAlerts()).toString());
+              List.of(contact.state().id(), contact.hasUnsavedPosition(), contact.unsavedAlerts())
+                  .toString());
         }
       }
       server.stopServer();
@@ -176,7 +181,9 @@ class OutageEquivalenceTest {
         if (getKind(index) == TrackKind.MERGED) {
           String primaryId = "primary-" + index;
           reports.add(createReport(primaryId, -1, new Description(Domain.LAND, null, null, null)));
-          merges.add(new Request.Merge(trackId, 0, new Origin("watch", getTimeMillis() + 3_000), 0, primaryId));
+          merges.add(
+              new Request.Merge(
+                  trackId, 0, new Origin("watch", getTimeMillis() + 3_000), 0, primaryId));
         }
       }
       server.submitFromFeed(reports);
@@ -220,11 +227,9 @@ class OutageEquivalenceTest {
         operationsById.merge(trackId, " " + choice + "/" + variant, String::concat);
         if (choice < 16) {
           events.add(createEvent(index, round, choice, variant));
-        } else if (refusedRequests.contains(key)) {
-          continue;
-        } else if (choice < 18) {
+        } else if (choice < 18 && !refusedRequests.contains(key)) {
           addEntry(key, trackId, round, variant);
-        } else if (round < RESTART_ROUND) {
+        } else if (round < RESTART_ROUND && !refusedRequests.contains(key)) {
           removalsByKey.put(
               key, server.api.submitRequests("watch", List.of(createRemoval(trackId, variant))));
         }
@@ -250,16 +255,21 @@ class OutageEquivalenceTest {
       }
       return switch (choice) {
         case 0, 1 ->
-            createReport(trackId, round, new Description(null, null, null, ALERT_TYPES.get(variant % 2)));
+            createReport(
+                trackId, round, new Description(null, null, null, ALERT_TYPES.get(variant % 2)));
         case 2 -> createCancellation(trackId, "device", variant);
         // A decoder repeats a name that precedes its track, so no retry has to.
-        case 3 -> getKind(index) == TrackKind.NEW ? createCancellation(trackId, "device", variant) : new Request.Naming(trackId, "device", "NAME-" + variant, timeMillis);
+        case 3 ->
+            getKind(index) == TrackKind.NEW
+                ? createCancellation(trackId, "device", variant)
+                : new Request.Naming(trackId, "device", "NAME-" + variant, timeMillis);
         case 4 -> new Request.Withdrawal(trackId, "device", timeMillis, false);
         case 5, 6 ->
             createReport(
                 trackId,
                 round,
-                new Description(Domain.LAND, Affiliation.values()[variant % 3], "L" + variant % 2, null));
+                new Description(
+                    Domain.LAND, Affiliation.values()[variant % 3], "L" + variant % 2, null));
         default -> createReport(trackId, round, new Description(Domain.LAND, null, null, null));
       };
     }
@@ -307,7 +317,15 @@ class OutageEquivalenceTest {
 
     private Request createReport(String trackId, int round, Description description) {
       return new SensorReport(
-              trackId, getTimeMillis(), getLatitude(trackId, round), 18, 0, 9, 0, description, Quality.NONE)
+              trackId,
+              getTimeMillis(),
+              getLatitude(trackId, round),
+              18,
+              0,
+              9,
+              0,
+              description,
+              Quality.NONE)
           .toRequest(script.cluster.settings.precision(), "device");
     }
 

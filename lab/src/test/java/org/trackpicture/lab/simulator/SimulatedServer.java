@@ -1,6 +1,5 @@
 package org.trackpicture.lab.simulator;
 
-import org.trackpicture.server.post.ForwardingPostHandle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.post.Post;
@@ -31,6 +30,7 @@ import org.trackpicture.server.outbox.LocalRemovals;
 import org.trackpicture.server.outbox.Outbox;
 import org.trackpicture.server.outbox.PendingRequest;
 import org.trackpicture.server.outbox.RetryQueue;
+import org.trackpicture.server.post.ForwardingPostHandle;
 import org.trackpicture.server.post.PostHandle;
 
 /**
@@ -69,13 +69,15 @@ final class SimulatedServer implements PostHandle, PostListener {
     readStatus();
     fanOut.startThread(this);
     LocalContacts contacts = fanOut.getLocalContacts();
-    contactFile = contacts.openFile(Files.createDirectories(directory));
+    Files.createDirectories(directory);
     PostHandle recorder = new LocalContactRecorder(this, contacts);
     auditLog = new AuditLog(directory.resolve("audit.log"));
     AccessControl accessControl = new AccessControl(token -> null, auditLog);
     retries = new RetryQueue(directory, settings, recorder, contacts, accessControl::isRevoked);
     outbox =
-        new Outbox(directory.resolve(Outbox.FILE_NAME), settings, recorder, contacts, accessControl);
+        new Outbox(
+            directory.resolve(Outbox.FILE_NAME), settings, recorder, contacts, accessControl);
+    contactFile = contacts.openFile(directory);
     api = new LocalRemovals(new StoppedClock(recorder), contacts, outbox, retries);
   }
 
@@ -104,7 +106,9 @@ final class SimulatedServer implements PostHandle, PostListener {
 
   /** The fan-out checks the contacts' times once per second of real time. */
   void waitForContactsToEnd() throws InterruptedException {
-    for (int count = 0; count < 2_000 && !fanOut.getLocalContacts().getContacts().isEmpty(); count++) {
+    for (int count = 0;
+        count < 2_000 && !fanOut.getLocalContacts().getContacts().isEmpty();
+        count++) {
       Thread.sleep(10);
     }
   }

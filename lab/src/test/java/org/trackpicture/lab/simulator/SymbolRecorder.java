@@ -40,7 +40,8 @@ final class SymbolRecorder implements StreamEncoder, StreamSink {
       synced = nextSynced;
     }
     fanOut.openSubscription(
-        new SubscriptionRequest(TrackFilter.ALL, SubscriptionRequest.Mode.STREAM, false, true, true),
+        new SubscriptionRequest(
+            TrackFilter.ALL, SubscriptionRequest.Mode.STREAM, false, true, true),
         this,
         this);
     nextSynced.join();
@@ -79,7 +80,10 @@ final class SymbolRecorder implements StreamEncoder, StreamSink {
 
   @Override
   public synchronized void encodeContact(
-      LocalContact contact, @Nullable TrackState saved, EncodingContext context, OutputBuffer output) {
+      LocalContact contact,
+      @Nullable TrackState saved,
+      EncodingContext context,
+      OutputBuffer output) {
     contactTimesById.put(contact.state().id(), contact.state().observation().time());
     showSymbol(contact.state().id());
   }

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.post.UnsavedFactsExchange;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Five satellite posts and two radios, of which post 0 shares what it could not save. */
 class UnsavedFactsExchangeTest {
@@ -39,6 +41,35 @@ class UnsavedFactsExchangeTest {
     script.cluster.network.removeCut(outage);
     script.healAndConverge();
     assertThat(getReceivedFacts(script.cluster.getMachine(2))).isEmpty();
+  }
+
+  @Test
+  void connectedPostSendsARetraction() {
+    sender
+        .getProcess()
+        .getPost()
+        .shareUnsavedFacts(new UnsavedFactsExchange.Entry("cancelled", false, new byte[1], true));
+    shareFacts("other", false);
+    script.runForMillis(3_000);
+
+    assertThat(getReceivedFacts(radio)).containsOnlyKeys("cancelled");
+  }
+
+  /** A server first shares a report when its post has noticed the outage. */
+  @Test
+  @ExpectedFailure(bug = "first-unsaved-positions-shared-late", message = "delay in ms")
+  void reportAtTheStartOfAnOutageReachesTheGroupWithinTwoSeconds() {
+    script.isolateMachines(sender, radio);
+    long cutAtMillis = script.cluster.scheduler.getMillis();
+    script.runUntil(
+        "the post is cut off",
+        () -> ScriptedCluster.getStatus(sender).state() == PostStatus.State.CUT_OFF);
+    shareFacts("first", false);
+    script.runUntil("the radio has the entry", () -> !getReceivedFacts(radio).isEmpty());
+
+    assertThat(script.cluster.scheduler.getMillis() - cutAtMillis)
+        .as("delay in ms")
+        .isLessThanOrEqualTo(2_000);
   }
 
   @Test

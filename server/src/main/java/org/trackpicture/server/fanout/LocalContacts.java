@@ -1,6 +1,5 @@
 package org.trackpicture.server.fanout;
 
-import java.util.function.UnaryOperator;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.LocalAdmission;
@@ -81,7 +81,10 @@ public final class LocalContacts {
     admission = new LocalAdmission(settings, capacityBytes / INPUT_CAPACITY_DIVISOR);
   }
 
-  /** Restores the contacts that {@code directory} has, and keeps them there until the close. */
+  /**
+   * Restores the contacts that {@code directory} has, and keeps them there until the close. Call it
+   * after the outbox has shown its entries, or a stored retraction would take them from the peers.
+   */
   public AutoCloseable openFile(Path directory) {
     ContactFile file = new ContactFile(directory);
     List<UnsavedFacts> stored = file.readFacts(settings);
@@ -94,7 +97,10 @@ public final class LocalContacts {
                 .filter(
                     facts ->
                         context.nowMillis() - facts.changedAtMillis() < settings.expiryMillis())
-                .forEach(facts -> putFacts(facts, true)));
+                .forEach(
+                    facts ->
+                        putFacts(
+                            facts.addParts(getFacts(facts.trackId(), context), context), true)));
     return file.startWriting(table);
   }
 
@@ -146,7 +152,9 @@ public final class LocalContacts {
     replaceRequests(trackId, UnsavedFacts.MANUAL_ENTRIES, held -> TrackFacts.NONE, entries);
   }
 
-  /** Replaces the alerts and withdrawals of {@code trackId} that this post's feeds have received. */
+  /**
+   * Replaces the alerts and withdrawals of {@code trackId} that this post's feeds have received.
+   */
   public void replaceFeedEvents(String trackId, List<Request> events) {
     replaceRequests(
         trackId,

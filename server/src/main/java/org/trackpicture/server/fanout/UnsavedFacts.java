@@ -71,6 +71,13 @@ record UnsavedFacts(
         hasRetraction);
   }
 
+  UnsavedFacts addParts(UnsavedFacts other, EncodingContext context) {
+    Map<Integer, TrackFacts> parts = new HashMap<>(factsBySenderId);
+    other.factsBySenderId.forEach(
+        (senderId, part) -> parts.merge(senderId, part, TrackFacts::joinFacts));
+    return withParts(parts, context.settings());
+  }
+
   UnsavedFacts withRetraction(EncodingContext context) {
     return new UnsavedFacts(
         trackId, facts, factsBySenderId, sinceMillis, context.nowMillis(), true);

@@ -145,7 +145,8 @@ public final class Outbox implements AutoCloseable {
             showEntries(List.of(entry));
           }
           return findEntry(trackId);
-        }, executor);
+        },
+        executor);
   }
 
   /** Cancels the track's entries unless one can have been saved. Completes with their new state. */

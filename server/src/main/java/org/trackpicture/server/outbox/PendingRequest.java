@@ -103,8 +103,8 @@ public final class PendingRequest {
   }
 
   /**
-   * Corrects the times that the post has assigned by a wrong clock, and returns whether it was wrong.
-   * A device's own time stays.
+   * Corrects the times that the post has assigned by a wrong clock, and returns whether it was
+   * wrong. A device's own time stays.
    */
   boolean correctTimes(PostHandle post, Precision precision) {
     if (acceptedAt == null) {

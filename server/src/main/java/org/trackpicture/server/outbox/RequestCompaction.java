@@ -7,7 +7,6 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
@@ -72,7 +71,8 @@ record RequestCompaction(Precision precision) {
       List<PendingRequest> run, boolean followsJump, List<PendingRequest> redundant) {
     int doubtfulCount = CONFIRMATION_COUNT - 1;
     if (run.size() > CONFIRMATION_COUNT) {
-      boolean isTrackNumber = getReport(run, 0).trackId().startsWith(TrackState.TRACK_NUMBER_PREFIX);
+      boolean isTrackNumber =
+          getReport(run, 0).trackId().startsWith(TrackState.TRACK_NUMBER_PREFIX);
       addCoveredReports(
           run,
           isTrackNumber ? CONFIRMATION_COUNT : doubtfulCount,
@@ -82,7 +82,10 @@ record RequestCompaction(Precision precision) {
   }
 
   private static void addCoveredReports(
-      List<PendingRequest> run, int firstIndex, BitSet keptIndexes, List<PendingRequest> redundant) {
+      List<PendingRequest> run,
+      int firstIndex,
+      BitSet keptIndexes,
+      List<PendingRequest> redundant) {
     KeptReports kept = new KeptReports();
     for (int index = run.size() - 1; index >= firstIndex; index--) {
       Request.Report report = getReport(run, index);
@@ -121,8 +124,8 @@ record RequestCompaction(Precision precision) {
       }
       lastTime = Math.max(lastTime, report.observation().time());
       if (report.hasFix()) {
- minErrorMetres = Math.min(minErrorMetres, Kinematics.getErrorMetres(report.quality()));
-}
+        minErrorMetres = Math.min(minErrorMetres, Kinematics.getErrorMetres(report.quality()));
+      }
     }
 
     /** An alert keeps no track live, and a coarse position does not replace a good one. */
@@ -172,7 +175,9 @@ record RequestCompaction(Precision precision) {
 
   /** Another source can have stated the domain, so the slowest one stands for none. */
   private boolean isContinuedBy(Request.Report earlier, Request.Report later) {
-    return !earlier.hasFix() || !later.hasFix() || Kinematics.isReachable(
+    return !earlier.hasFix()
+        || !later.hasFix()
+        || Kinematics.isReachable(
             precision,
             later.domain() == null || later.domain() == Domain.UNKNOWN
                 ? Domain.SEA

@@ -208,7 +208,10 @@ public final class RetryQueue implements AutoCloseable {
     if (correctsEvent) {
       contacts.replaceFeedEvents(
           requests.get(0).request.trackId(),
-          requests.stream().filter(PendingRequest::isEvent).map(pending -> pending.request).toList());
+          requests.stream()
+              .filter(PendingRequest::isEvent)
+              .map(pending -> pending.request)
+              .toList());
     }
   }
 

@@ -142,7 +142,6 @@ public final class PostServer implements AutoCloseable {
       protocol.setIterationListener(fanOut::endBurst);
       fanOut.startThread(protocol, protocol.getStarvationMonitor()::yieldToEventLoops);
       LocalContacts contacts = fanOut.getLocalContacts();
-      registerComponent(contacts.openFile(config.dataDirectory()));
       PostHandle post = new LocalContactRecorder(protocol, contacts);
       RetryQueue retries =
           registerComponent(
@@ -158,6 +157,7 @@ public final class PostServer implements AutoCloseable {
                   accessControl));
       SpareHeap spareHeap =
           new SpareHeap(Runtime.getRuntime().maxMemory(), () -> post.getStatus().freeTrackCount());
+      registerComponent(contacts.openFile(config.dataDirectory()));
       DuplicateMonitor duplicates =
           new DuplicateMonitor(
               settings.precision(), config.cluster().autoMerge(), post, fanOut, spareHeap);

@@ -14,6 +14,7 @@ import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.facts.TrackVersions;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
@@ -65,6 +66,32 @@ class AliasContactApiTest extends ApiFixture {
     assertThat(sendGet("/v1/local-contacts?known=true").text()).contains("\"alert\":true");
 
     saveMerge(Phase.MERGED, ALERTED_ALIAS_FACTS);
+    assertThat(getContactIds()).isEmpty();
+  }
+
+  @Test
+  void contactOfAnIdThatIsMergedMeanwhileMovesToThePrimaryAndEndsWithItsCancellation()
+      throws Exception {
+    addUnsavedEmergency();
+    saveMerge(Phase.MERGED, ALIAS_FACTS);
+    assertThat(getContactIds()).containsExactly("a");
+
+    Request cancellation =
+        Request.Withdrawal.createCancellation("b", "radar", NOW_MILLIS, AlertKind.EMERGENCY);
+    saveMerge(
+        Phase.MERGED,
+        ALERTED_ALIAS_FACTS.joinFacts(RequestFacts.createFacts(cancellation, SETTINGS)));
+    assertThat(getContactIds()).isEmpty();
+  }
+
+  @Test
+  void cancelledEntryOfAnAliasLeavesItsPrimary() throws Exception {
+    saveMerge(Phase.MERGED, ALIAS_FACTS);
+    post.unreachableShard = SETTINGS.shardMap().getShard("b");
+    sendRequest("PUT", "/v1/outbox/b", "{\"lat\":54,\"lon\":1,\"cot_type\":\"b-a-o-tbl\"}");
+    assertThat(getContactIds()).containsExactly("a");
+
+    sendRequest("DELETE", "/v1/outbox/b", "");
     assertThat(getContactIds()).isEmpty();
   }
 

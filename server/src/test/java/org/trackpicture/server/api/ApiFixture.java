@@ -60,6 +60,7 @@ abstract class ApiFixture {
   DuplicateMonitor duplicates;
   Outbox outbox;
   RetryQueue retries;
+  Map<String, PeerDirectory.Entry> peerEntriesByName = Map.of();
   TrackArchive archive;
 
   /** A token is "secret-" and a role's name. */
@@ -169,7 +170,7 @@ abstract class ApiFixture {
                             "https://osprey.example:8443",
                             "merlin",
                             "https://merlin.example:8443")),
-                    Map.of()),
+                    peerEntriesByName),
                 baseMap,
                 MAX_CONNECTIONS,
                 getMaxRequestsPerSecond(),

@@ -143,6 +143,37 @@ class LocalLayerApiTest extends ApiFixture {
   }
 
   @Test
+  void cancellationOfOnlyAnUnsavedAlertSucceedsAndIsSubmittedLater() throws Exception {
+    String body = "{\"cancel\":\"emergency\",\"withdrawn_at\":" + NOW_MILLIS + "}";
+    submitReports(formatReport("a", 2_000, 1.01, ALERT));
+    assertThat(sendRequest("PUT", "/v1/withdrawals/a", body).text()).contains("\"local\"");
+    assertThat(getContact().toString()).contains("\"lon\":1.01").doesNotContain("alert");
+
+    restartServer();
+    reconnectPost();
+    post.requests.clear();
+    retries.retryRequests(Runnable::run);
+    assertThat(post.requests).singleElement().isInstanceOf(Request.Withdrawal.class);
+  }
+
+  @Test
+  void contactsSurviveARestart() throws Exception {
+    try (AutoCloseable unused = post.fanOut.getLocalContacts().openFile(directory)) {
+      submitReports(formatReport("b", 1_000, 2, ALERT));
+      getContact();
+    }
+    try (FakePost restarted = new FakePost();
+        AutoCloseable unused = restarted.fanOut.getLocalContacts().openFile(directory)) {
+      restarted.fanOut.startThread(restarted);
+      restarted.fanOut.awaitCycle().join();
+
+      assertThat(restarted.fanOut.getLocalContacts().findContact("b"))
+          .isNotNull()
+          .isEqualTo(post.fanOut.getLocalContacts().findContact("b"));
+    }
+  }
+
+  @Test
   void ownersRulesAdmitAReport() throws Exception {
     submitReports(
         formatReport("a", 5_000, 40)

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -35,6 +36,8 @@ import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.outbox.Outbox;
 import org.trackpicture.server.outbox.OutboxEntry.Status;
+import org.trackpicture.server.transport.PeerDirectory;
+import org.trackpicture.testing.ExpectedFailure;
 
 class OutboxApiTest extends ApiFixture {
   private static final String PATH = "/v1/outbox/kestrel/voice";
@@ -370,6 +373,36 @@ class OutboxApiTest extends ApiFixture {
     reconnectPost(null);
     waitForStatus(Status.REFUSED);
     assertThat(post.requests).isEmpty();
+  }
+
+  @Test
+  void retiredPostAcceptsNoEntry() throws Exception {
+    peerEntriesByName =
+        Map.of(
+            "osprey",
+            new PeerDirectory.Entry(
+                "127.0.0.1:1",
+                "127.0.0.1:1",
+                null,
+                new PeerDirectory.RetirementNotice(1, List.of(0)),
+                null));
+    restartServer();
+
+    assertThat(addEntry(BODY, 0).text()).contains("503", "retired");
+    assertThat(outbox.getEntries()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "moved-console-repeats-cancelled-entry", message = "the repetition")
+  void repetitionOfACancelledEntryAtAnotherPostIsCancelled() throws Exception {
+    sendRequest("PUT", PATH, BODY, "Idempotency-Key", "a");
+    sendRequest("DELETE", PATH, "");
+    // Like another post, a new outbox knows nothing of the cancellation.
+    restartServer();
+
+    assertThat(getStatusName(sendRequest("PUT", PATH, BODY, "Idempotency-Key", "a")))
+        .as("the repetition")
+        .isEqualTo("cancelled");
   }
 
   @Test

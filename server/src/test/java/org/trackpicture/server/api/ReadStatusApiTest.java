@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.http.HttpHeaders;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.RefusalReason;
@@ -69,6 +70,50 @@ class ReadStatusApiTest extends ApiFixture {
         .satisfiesExactly(
             line -> assertThat(line).contains("\"live\"").doesNotContain("unconfirmed"),
             line -> assertThat(line).contains("kestrel/1", "\"unconfirmed\":true"));
+  }
+
+  @Test
+  void streamHasTheStoredTracksOfAWithheldShardUntilThatCatchesUp() throws Exception {
+    post.unreachableShard = 1;
+    awaitFanOutCycle();
+    post.fanOut.onStoredPicture(
+        IntStream.range(0, 1_000)
+            .mapToObj(index -> FakePost.createTrack("kestrel/" + index, 4, 0, false))
+            .toList());
+
+    try (MessageStream stream = openStream("?allow_stale=true");
+        MessageStream strictStream = openStream("")) {
+      for (int index = 0; index < 1_000; index++) {
+        assertThat(stream.readMessage().path("unconfirmed").asBoolean()).isTrue();
+      }
+      assertThat(stream.readMessage().get("type").asText()).isEqualTo("synced");
+      assertThat(strictStream.readMessage().get("type").asText()).isEqualTo("synced");
+
+      post.fanOut.onTrack(FakePost.createTrack("kestrel/1", 4, 0, false));
+      assertThat(stream.readMessage()).as("the end of the stream").isNull();
+    }
+  }
+
+  @Test
+  void streamOfTheStoredPictureEndsNoContactThatOnlyTheLivePictureCovers() throws Exception {
+    startRecovering();
+    post.fanOut.onStoredPicture(List.of(FakePost.createTrack("a", 4, 0, false)));
+    post.refusalReason = RefusalReason.RECOVERING;
+    submitReports(formatReport("a", -1_000, 1));
+    awaitFanOutCycle();
+
+    try (MessageStream stream = openStream("?allow_stale=true&local=true")) {
+      for (String type : List.of("update", "synced", "local", "local_synced")) {
+        assertThat(stream.readMessage().get("type").asText()).isEqualTo(type);
+      }
+      post.refusalReason = null;
+      submitReports(formatReport("a", -1_000, 1));
+      FakePost.waitUntil(() -> post.fanOut.getLocalContacts().findContact("a") == null);
+      post.refusalReason = RefusalReason.RECOVERING;
+      submitReports(formatReport("b", 0, 1));
+
+      assertThat(stream.readMessage().get("track_id").asText()).isEqualTo("b");
+    }
   }
 
   @Test

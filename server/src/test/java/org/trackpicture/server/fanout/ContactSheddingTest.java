@@ -2,7 +2,9 @@ package org.trackpicture.server.fanout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Quality;
@@ -28,6 +30,41 @@ class ContactSheddingTest {
         Collections.nCopies(requestCount, request),
         Collections.nCopies(requestCount, new Result.Unknown()),
         isShedding);
+  }
+
+  @Test
+  void fullQueueAndFullTableKeepEveryAlertAndShowItFirst() {
+    LocalContacts small = new LocalContacts(FakePost.SETTINGS, 100_000, 16 << 20, id -> null);
+    List<Request> reports = new ArrayList<>();
+    for (int index = 0; index < 40_000; index++) {
+      reports.add(createReport("t" + index, "radar", Description.NONE));
+    }
+    small.addAcceptedRequests(reports);
+    small.addAcceptedRequests(
+        List.of(createReport("alert", "radar", new Description(null, null, null, "b-a-o-tbl"))));
+
+    try (FakePost post = new FakePost()) {
+      EncodingContext context =
+          new EncodingContext(FakePost.SETTINGS, post.getStatus(), FakePost.NOW_MILLIS, false);
+      small.updateContacts(context);
+      assertThat(small.findContact("alert")).isNotNull();
+      for (int cycle = 0; cycle < 4; cycle++) {
+        small.updateContacts(context);
+      }
+    }
+    assertThat(small.findContact("alert")).isNotNull();
+    assertThat(small.getContacts().size()).isBetween(10_000, 14_000);
+  }
+
+  private static Request createReport(String trackId, String source, Description description) {
+    return new Request.Report(
+        trackId,
+        FakePost.SETTINGS
+            .precision()
+            .roundObservation(FakePost.NOW_MILLIS, 54.3, 18.6, Double.NaN, Double.NaN, Double.NaN),
+        source,
+        description,
+        Quality.NONE);
   }
 
   @Test
