@@ -20,6 +20,10 @@ final class Candidate {
   private static final double MAX_ALTITUDE_DIFFERENCE_METRES = 600;
 
   private static final double MAX_COURSE_DIFFERENCE_DEGREES = 12;
+
+  /** Only satellite navigation is this accurate, and it has no bias of its own. */
+  private static final double MAX_UNBIASED_ERROR_METRES = 10;
+
   private static final int MAX_SOURCE_COUNT = 32;
   private static final int MAX_DISTINCT_ID_COUNT = 16;
 
@@ -61,7 +65,7 @@ final class Candidate {
     track = version;
     comparisonCount = 0;
     domain = version.attributes().domain();
-    affiliation = version.attributes().getShownAffiliation();
+    affiliation = getBaseAffiliation(version.attributes().getShownAffiliation());
     altitudeMetres = precision.toMetres(version.observation().altitude());
     trail.addPosition(version);
   }
@@ -132,7 +136,37 @@ final class Candidate {
     Attributes own = track.attributes();
     Attributes others = other.track.attributes();
     return contradicts(own.getShownLabel(), others.getShownLabel(), "")
-        || contradicts(own.values().squawk(), others.values().squawk(), "");
+        || contradicts(own.values().squawk(), others.values().squawk(), "")
+        || contradicts(own.getShownAffiliation(), others.getShownAffiliation(), Affiliation.UNKNOWN);
+  }
+
+  /** An aircraft has one transponder, so it never has two call signs and two squawks. */
+  boolean hasOtherTransponderThan(Candidate other) {
+    return contradicts(getValues().squawk(), other.getValues().squawk(), "")
+        && contradicts(getValues().label(), other.getValues().label(), "");
+  }
+
+  /**
+   * Returns whether two receivers of satellite navigation are too far apart to be on one vehicle.
+   * An aircraft covers that distance within the error of a report's time.
+   */
+  boolean isNavigatingApartFrom(Candidate other, double distanceMetres) {
+    double ownMetres = track.attributes().getAccuracy().horizontalMetres();
+    double otherMetres = other.track.attributes().getAccuracy().horizontalMetres();
+    return domain != Domain.AIR
+        && other.domain != Domain.AIR
+        && Math.max(ownMetres, otherMetres) <= MAX_UNBIASED_ERROR_METRES
+        && distanceMetres
+            > MAX_UNBIASED_ERROR_METRES
+                + Kinematics.MAX_DEVIATIONS * Math.hypot(ownMetres, otherMetres);
+  }
+
+  private static Affiliation getBaseAffiliation(Affiliation affiliation) {
+    return switch (affiliation) {
+      case SUSPECT -> Affiliation.HOSTILE;
+      case ASSUMED_FRIEND -> Affiliation.FRIEND;
+      default -> affiliation;
+    };
   }
 
   /** Slow objects that cross stay within the noise of their positions for a minute. */

@@ -161,13 +161,18 @@ public final class DuplicateDetector {
       }
       Offset offset = match.fit().offset();
       biases.addSample(first, second, offset);
-      if (match.cost() < MAX_COST && (showsMotion(match) || !isChanceLikely(match))) {
+      double distanceMetres = Math.hypot(offset.northMetres(), offset.eastMetres());
+      if (match.cost() < MAX_COST
+          && (showsMotion(match) || !isChanceLikely(match))
+          && !first.hasOtherTransponderThan(second)
+          && (biases.findBias(first, second) != null
+              || !first.isNavigatingApartFrom(second, distanceMetres))) {
         boolean isOrdered = first.getId().compareTo(second.getId()) < 0;
         duplicates.add(
             new Duplicate(
                 (isOrdered ? first : second).getId(),
                 (isOrdered ? second : first).getId(),
-                Math.hypot(offset.northMetres(), offset.eastMetres()),
+                distanceMetres,
                 isCertain(match)
                     && !crowdedCandidates.contains(first)
                     && !crowdedCandidates.contains(second)));

@@ -45,6 +45,7 @@ class DuplicateDetectorTest {
   private final List<Track> tracks = new ArrayList<>();
   private final Set<String> suggestedPairs = new TreeSet<>();
   private final Set<String> certainPairs = new TreeSet<>();
+  private double noiseMetres = NOISE_METRES;
 
   @Test
   void tracksOfOneObjectAreCertain() {
@@ -109,6 +110,49 @@ class DuplicateDetectorTest {
     scanTracks();
 
     assertThat(suggestedPairs).containsExactly("e1 w1", "e2 w2");
+    assertThat(certainPairs).isEmpty();
+  }
+
+  @Test
+  void aircraftWithOtherCallSignsAndSquawksAreNotSuggested() {
+    for (int index = 1; index <= 2; index++) {
+      Description values =
+          AIRCRAFT.withValue(Field.LABEL, "VIPER" + index).withValue(Field.SQUAWK, "100" + index);
+      tracks.add(new Track("w" + index + "/unit" + index, 150 * index, 100, 0, values));
+    }
+
+    scanTracks();
+
+    assertThat(suggestedPairs).isEmpty();
+  }
+
+  @Test
+  void vehiclesWithAccuratePositionsAreSuggestedOnlyIfTheyCoincide() {
+    noiseMetres = 5;
+    Description vehicle = new Description(Domain.LAND, null, null, null);
+    for (int index = 0; index < 4; index++) {
+      tracks.add(new Track("w" + index + "/convoy" + index, 60 * index, 10, 0, vehicle));
+    }
+    tracks.add(new Track("w4/parked1", 10_000, 0, 0, vehicle));
+    tracks.add(new Track("w5/parked2", 10_399, 0, 0, vehicle));
+    tracks.add(new Track("w6/radio", 20_000, 10, 0, vehicle));
+    tracks.add(new Track("w7/tablet", 20_003, 10, 0, vehicle));
+
+    scanTracks();
+
+    assertThat(suggestedPairs).containsExactly("w6/radio w7/tablet");
+  }
+
+  @Test
+  void hostileAndSuspectTwinsAreLeftToAnOperator() {
+    tracks.add(
+        new Track("w1", 0, 100, 0, AIRCRAFT.withValue(Field.AFFILIATION, Affiliation.HOSTILE)));
+    tracks.add(
+        new Track("e1", 0, 100, 0, AIRCRAFT.withValue(Field.AFFILIATION, Affiliation.SUSPECT)));
+
+    scanTracks();
+
+    assertThat(suggestedPairs).containsExactly("e1 w1");
     assertThat(certainPairs).isEmpty();
   }
 
@@ -211,16 +255,16 @@ class DuplicateDetectorTest {
     }
   }
 
-  private static Request createReport(Track track, long nowMillis, SplittableRandom random) {
+  private Request createReport(Track track, long nowMillis, SplittableRandom random) {
     boolean isEast = track.id().startsWith("e");
     long observedMillis = nowMillis - (isEast ? 1_000 : 0);
     double seconds = (observedMillis - START_MILLIS) / 1000.0;
-    double northMetres = track.northSpeed() * seconds + random.nextGaussian() * NOISE_METRES;
+    double northMetres = track.northSpeed() * seconds + random.nextGaussian() * noiseMetres;
     double eastMetres =
         track.eastMetres()
             + track.eastSpeed() * seconds
             + (isEast ? BIAS_METRES : 0)
-            + random.nextGaussian() * NOISE_METRES;
+            + random.nextGaussian() * noiseMetres;
     return new Request.Report(
         track.id(),
         Precision.STANDARD.roundObservation(
@@ -232,6 +276,6 @@ class DuplicateDetectorTest {
             Double.NaN),
         track.id().contains("/") ? track.id().split("/", 2)[1] : isEast ? "east" : "west",
         track.description(),
-        new Quality(new Accuracy(NOISE_METRES, Double.NaN, Double.NaN, Double.NaN), 0, false));
+        new Quality(new Accuracy(noiseMetres, Double.NaN, Double.NaN, Double.NaN), 0, false));
   }
 }
