@@ -3,6 +3,7 @@ package org.trackpicture.server.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.lang.management.ManagementFactory;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,7 @@ final class StatusDocument {
     document
         .put("track_count", AlarmMonitor.getTrackCount(status))
         .put("clock_skew_ms", status.clockSkewMillis())
+        .put("process_started_at", ManagementFactory.getRuntimeMXBean().getStartTime())
         .put("storage_stalled", status.storageStalled())
         .put("expiry_ms", clusterSettings.expiryMillis())
         .put("quorum_size", status.roster().getQuorumSize())

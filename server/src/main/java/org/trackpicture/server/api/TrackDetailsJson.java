@@ -39,6 +39,7 @@ final class TrackDetailsJson {
   private static final byte[] UNSAVED = encodeText(",\"unsaved\":true");
   private static final byte[] CONFLICT = encodeText(",\"conflict\":");
   private static final byte[] CONFLICTS = encodeText(",\"conflicts\":[");
+  private static final byte[] CLAIMS = encodeText(",\"claims\":[");
   private static final byte[] CONFLICT_START = encodeText("{\"source\":");
   private static final byte[] SOURCE = encodeText(",\"source\":");
   private static final byte[] ORIGIN = encodeText(",\"origin\":");
@@ -89,6 +90,7 @@ final class TrackDetailsJson {
     }
     writeAmendments(attributes, output);
     writeConflicts(attributes.getShownConflicts(), output);
+    writeStatements(CLAIMS, DisputedClaims.listClaims(attributes), output);
     writeTime(DROPPED_AT, attributes.getDroppedAtMillis(), output);
     writeTime(REVIVED_AT, attributes.revivedAtMillis(), output);
     writeText(SOURCE, attributes.getSourceName(), output);
@@ -195,9 +197,16 @@ final class TrackDetailsJson {
       return;
     }
     writeConflict(conflicts.get(0), output.putBytes(CONFLICT));
-    output.putBytes(CONFLICTS);
-    for (Conflict conflict : conflicts) {
-      writeConflict(conflict, output);
+    writeStatements(CONFLICTS, conflicts, output);
+  }
+
+  private static void writeStatements(byte[] key, List<Conflict> statements, OutputBuffer output) {
+    if (statements.isEmpty()) {
+      return;
+    }
+    output.putBytes(key);
+    for (Conflict statement : statements) {
+      writeConflict(statement, output);
       output.putByte(',');
     }
     output.setByte(output.getLength() - 1, ']');

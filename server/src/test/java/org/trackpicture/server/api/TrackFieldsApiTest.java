@@ -55,6 +55,29 @@ class TrackFieldsApiTest extends ApiFixture {
   }
 
   @Test
+  void claimsNameTheOtherSideOfAConflict() throws Exception {
+    JsonNode track =
+        publishTrack(
+            createReport("radar", HOSTILE, 0),
+            createReport("observer", new Description(null, Affiliation.FRIEND, null, null), 1));
+    assertThat(track.get("claims"))
+        .hasToString("[{\"source\":\"radar\",\"affiliation\":\"hostile\"}]");
+  }
+
+  @Test
+  void claimsKeepAConflictThatAnAmendmentOutranks() throws Exception {
+    JsonNode track =
+        publishTrack(
+            createReport("observer", new Description(null, Affiliation.FRIEND, null, null), 0),
+            new Request.Amendment("a", 0, DROP.origin(), true, Affiliation.FRIEND, false, null),
+            createReport("radar", HOSTILE, 1));
+    assertThat(track.has("conflicts")).isFalse();
+    assertThat(track.get("claims"))
+        .hasToString(
+            "[{\"source\":\"observer\",\"affiliation\":\"friend\"},{\"source\":\"radar\",\"affiliation\":\"hostile\"}]");
+  }
+
+  @Test
   void trackNamesItsSourceAndTheValuesUnderAnAmendment() throws Exception {
     JsonNode track =
         publishTrack(
