@@ -3,6 +3,7 @@ import { isOpen, OperationTracker } from "./api/operation-tracker";
 import { Outbox } from "./api/outbox";
 import type { PostDirectory } from "./api/post-directory";
 import { PostSession, type PostConnection } from "./api/post-session";
+import { RetainedAlertCheck } from "./api/retained-alert-check";
 import { StoredValue } from "./api/stored-value";
 import { DOMAINS, type PostStatus, type UpdateResult } from "./api/types";
 import { MapView, type PickedTrack } from "./map/map-view";
@@ -30,10 +31,11 @@ import { ListPanel } from "./ui/list-panel";
 import { ManualTrackForm } from "./ui/manual-track-form";
 import { MeasureTool } from "./ui/measure-tool";
 import { MergePanel } from "./ui/merge-panel";
-import { showOperationCards } from "./ui/operation-cards";
+import { listenForSignOut, showOperationCards } from "./ui/operation-cards";
 import { OutboxPanel } from "./ui/outbox-panel";
 import { PageOrigin } from "./ui/page-origin";
 import { PlaybackBar } from "./ui/playback-bar";
+import { describeMove, requestMove } from "./ui/post-moves";
 import { RecordedTrail } from "./ui/recorded-trail";
 import { Selection } from "./ui/selection";
 import { listenForShortcuts } from "./ui/shortcuts";
@@ -71,14 +73,21 @@ export class ConsoleApplication {
   private readonly selection = new Selection(this.store, this.map);
   private readonly measureTool = new MeasureTool(this.map);
   private readonly recordedTrail = new RecordedTrail();
-  private readonly playback = new PlaybackBar(
+  private readonly playback: PlaybackBar = new PlaybackBar(
     () => this.clock.getTimeMillis(),
-    () => this.requestPlayback(),
+    () => {
+      this.store.updateState({ playbackMillis: this.playback.timeMillis });
+      this.requestPlayback();
+    },
+  );
+  private readonly retainedAlertCheck = new RetainedAlertCheck((alert, isCertain) =>
+    this.worker.sendCommand({ type: "end_retained_alert", alert, isCertain }),
   );
   private readonly filterPanel = new FilterPanel(this.store, this.map);
   private readonly listPanel: ListPanel = new ListPanel(this.store, {
     onSelect: (trackId) => {
       if (trackId !== null && this.measureTool.isOpen) this.measureTool.addTrack(trackId);
+      if (trackId !== null) this.mergePanel.chooseTrack(trackId);
       this.selection.selectTrack(trackId);
     },
     onScroll: () => this.worker.invalidateScene(),
@@ -114,7 +123,9 @@ export class ConsoleApplication {
       () => showOperationCards(this.tracker),
       () => this.clock.createCorrection(),
     );
-    this.outbox = new Outbox(this.tracker);
+    this.outbox = new Outbox(this.tracker, ({ trackId, decidedAtMillis: timeMillis }) =>
+      this.worker.sendCommand({ type: "drop_retained", trackId, timeMillis }),
+    );
     this.outboxPanel = new OutboxPanel(this.outbox);
     this.manualTrackForm = new ManualTrackForm(this.tracker, this.map, this.clock, this.selection);
     // The form needs the clicks on the map, and the room of the outbox.
@@ -123,8 +134,10 @@ export class ConsoleApplication {
       this.outboxPanel.setOpen(false);
       this.mergePanel.close();
     };
-    this.mergePanel = new MergePanel(this.tracker, (trackId) =>
-      this.selection.selectTrack(trackId),
+    this.mergePanel = new MergePanel(
+      this.tracker,
+      () => this.session.client,
+      (trackId) => this.selection.selectTrack(trackId),
     );
     this.amendForm = new AmendForm(this.tracker, (track) => this.manualTrackForm.openForm(track));
     this.demoOffer = new DemoOffer(this.session, (postName) => {
@@ -144,15 +157,7 @@ export class ConsoleApplication {
       void this.fitTracks();
     };
     getElement("measure-toggle", HTMLElement).onclick = () => this.toggleMeasuring();
-    const signOut = () => {
-      this.tracker.discardEntries();
-      this.signOut("");
-    };
-    getElement("sign-out-confirm", HTMLElement).onclick = signOut;
-    getElement("sign-out", HTMLElement).onclick = () =>
-      this.tracker.entries.some(isOpen)
-        ? getElement("sign-out-dialog", HTMLDialogElement).showModal()
-        : signOut();
+    listenForSignOut(this.tracker, () => this.signOut(""));
     listenForShortcuts({
       "/": () => getElement("search", HTMLInputElement).select(),
       f: () => this.selection.toggleFollowing(),
@@ -206,26 +211,16 @@ export class ConsoleApplication {
   }
 
   private moveToPost(name: string): void {
-    const url = this.session.directory.findUrl(name);
-    if (!url) return;
-    this.session.moveToPost(url).catch(() => {
-      const hint = url.startsWith("https:")
-        ? ", or this browser does not trust its certificate"
-        : "";
-      const detail = `${capitalizeText(name)} does not answer this console${hint}.`;
-      this.banners.showNotice("Not moved", detail, this.clock.getTimeMillis());
-    });
+    requestMove(this.session, name, (title, detail) =>
+      this.banners.showNotice(title, detail, this.clock.getTimeMillis()),
+    );
   }
 
   private onMoved(previousPost: string, automatic: boolean): void {
     this.connectStream();
     // By then the attempts at the previous post have ended as unknown.
     setTimeout(() => this.tracker.retryOpenOperations());
-    const failure = this.session.directory.isRevoked(previousPost)
-      ? "was revoked"
-      : "stopped answering";
-    const cause = automatic ? `${capitalizeText(previousPost)} ${failure}. ` : "";
-    const detail = `${cause}This console now uses ${capitalizeText(this.session.status.post)}.`;
+    const detail = describeMove(this.session, previousPost, automatic);
     this.banners.showNotice("Moved", detail, this.clock.getTimeMillis());
   }
 
@@ -238,16 +233,18 @@ export class ConsoleApplication {
     }
     this.clusterLog.addStatus(status);
     this.demoOffer.refreshStatus();
-    this.tracker.reopenQueuedReports(status.post);
+    this.retainedAlertCheck.addStatus(status);
+    this.outbox.moveQueuedReports(status.post, this.session.directory, this.session.client.token);
     void this.outbox.refreshEntries(this.session.client, status);
-    if (!this.playback.isActive) void this.selection.checkFilteredTrack(this.session.client);
+    void this.selection.checkAbsentTrack(this.session.client);
     void this.mergePanel.refreshDuplicates(this.session.client);
     if (status.base_map_url)
       this.map.setBaseMapUrl(new URL(status.base_map_url, this.session.client.url).href);
   }
 
   private onViewChanged(fromUrl: boolean): void {
-    const { camera, showsCluster } = this.store.state;
+    const { camera, showsCluster, playbackMillis } = this.store.state;
+    if (fromUrl) this.playback.setTime(playbackMillis);
     if (fromUrl && camera) {
       this.onCameraChosen();
       this.map.setViewport(camera);
@@ -274,8 +271,9 @@ export class ConsoleApplication {
     }
     const trackId =
       track && "slot" in track
-        ? await this.worker.sendQuery({ type: "pick", slot: track.slot })
+        ? await this.worker.sendQuery({ type: "pick", ...track })
         : (track?.id ?? null);
+    if (trackId !== null && !this.measureTool.isOpen) this.mergePanel.chooseTrack(trackId);
     if (!this.measureTool.isOpen) this.selection.selectByClick(trackId);
     else if (trackId === null) this.measureTool.addPoint(position);
     else this.measureTool.addTrack(trackId);
@@ -295,8 +293,8 @@ export class ConsoleApplication {
   }
 
   private onBannerAction(action: BannerAction, trackId?: string): void {
-    // Every banner is about the present.
-    this.playback.close();
+    // Every banner is about the present, but an acknowledgement shows nothing.
+    if (action !== "acknowledge") this.playback.close();
     if (action === "show_cluster") this.store.updateState({ showsCluster: true });
     else if (action === "show_outbox") this.outboxPanel.setOpen(true);
     else if (action === "acknowledge") this.clusterLog.setLostPostsAcknowledged(true);
@@ -328,7 +326,9 @@ export class ConsoleApplication {
       filter,
       query,
       selectedId,
-      measuredIds: this.measureTool.trackIds,
+      watchedIds: [this.measureTool, this.mergePanel, this.outboxPanel].flatMap(
+        ({ trackIds }) => trackIds,
+      ),
       ...this.listPanel.getListRequest(),
     };
   }
@@ -349,7 +349,11 @@ export class ConsoleApplication {
     };
     const postCondition = getPostCondition(inputs);
     this.banners.showConditions(getConditions(inputs), timeMillis, scene.health.phase === "live");
-    this.playback.showState(scene.playback, capitalizeText(session.status.post));
+    const wasCutOff = clusterLog.wasCutOff(
+      session.status,
+      scene.playback?.timeMillis ?? timeMillis,
+    );
+    this.playback.showState(scene.playback, capitalizeText(session.status.post), wasCutOff);
     getElement("playback-toggle", HTMLButtonElement).disabled = this.manualTrackForm.isOpen;
     this.statusBar.showScene(scene, session, getMapCondition(inputs) ?? postCondition, timeMillis);
     if (showsCluster)
@@ -362,18 +366,20 @@ export class ConsoleApplication {
       session.isRevoked ? scene : this.recordedTrail.extendScene(scene, session.client, timeMillis),
       filter.area,
     );
-    this.measureTool.showTracks(scene.measuredTracks);
-    this.outboxPanel.showEntries(session.status.post);
+    this.retainedAlertCheck.checkAlerts(scene.contacts.retainedAlerts, session);
+    this.measureTool.showTracks(scene.watchedTracks);
+    this.mergePanel.showPairs(scene.watchedTracks);
+    this.outboxPanel.showEntries(session.status, scene.watchedTracks);
     this.filterPanel.showState();
     this.pageOrigin.showViewLink();
-    this.listPanel.showPage(scene.list, scene.selectedId);
+    this.listPanel.showPage(scene);
     // A scene that was built for an earlier selection must not fill the panel of this one.
     if (scene.selectedId === selectedId && scene.selected)
       this.mergePanel.showTrack(scene.selected.track);
     if (scene.selectedId === selectedId && scene.playback) {
       this.selection.showScene(scene, [], scene.playback.timeMillis);
     } else if (scene.selectedId === selectedId) {
-      if (scene.selected) this.amendForm.showTrack(scene.selected.track);
+      this.amendForm.showTrack(scene.selected?.track ?? null);
       this.manualTrackForm.showScene(scene);
       this.selection.showScene(scene, session.status.shards, timeMillis);
     }

@@ -40,7 +40,7 @@ export function isUnresolved(entry: TrackedOperation): boolean {
   return isOpen(entry) || isQueued(entry);
 }
 
-/** A post removes its local contact even if the owner, which does not know it, refuses the drop. */
+/** A refused drop still removes a retained contact, and any contact at a post before 0.5.0. */
 export function hasRemovedOnlyContact(entry: TrackedOperation): boolean {
   const {
     operation: { change },
@@ -171,8 +171,8 @@ export class OperationTracker {
   }
 
   /** Drops the new track of a voice report that can be saved, queued or still on its way. */
-  async cancelReport(trackId: string): Promise<void> {
-    await this.startOperation(trackId, { method: "DELETE", isUnsaved: true }, 0);
+  cancelReport(trackId: string): Promise<TrackedOperation> {
+    return this.startOperation(trackId, { method: "DELETE", isUnsaved: true }, 0);
   }
 
   async sendAttempt(entry: TrackedOperation): Promise<void> {
@@ -198,14 +198,6 @@ export class OperationTracker {
   removeEntry(entry: TrackedOperation): void {
     this.entries = this.entries.filter((other) => other !== entry);
     this.publishEntries();
-  }
-
-  /** Opens each report that waits at a post other than `post`, since that one can be lost. */
-  reopenQueuedReports(post: string): void {
-    for (const entry of this.entries) {
-      if (entry.result?.status === "queued" && entry.result.post !== post)
-        this.setResult(entry, { status: "unknown" });
-    }
   }
 
   /** An unresolved entry is never removed. */

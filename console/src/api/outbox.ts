@@ -1,11 +1,15 @@
 import type { Operation } from "./operation";
-import { isQueued, type OperationTracker } from "./operation-tracker";
-import { HttpError, type PostClient } from "./post-client";
-import type { OutboxEntry, PostStatus, UpdateResult } from "./types";
+import { isQueued, type OperationTracker, type TrackedOperation } from "./operation-tracker";
+import { HttpError, PostClient } from "./post-client";
+import type { PostDirectory } from "./post-directory";
+import { sleep } from "./sleep";
+import type { ManualReport, OutboxEntry, PostStatus, UpdateResult } from "./types";
 
 /** The refusals that say nothing against the report itself. */
 const TRANSIENT_REASONS = ["owner_unreachable", "standby_unreachable", "recovering", "overloaded"];
 const INSUFFICIENT_STORAGE = 507;
+/** How long a post that the console has left may take to say what became of a report. */
+const PREVIOUS_POST_TIMEOUT_MILLIS = 3000;
 const CANCELLATION: UpdateResult = { status: "refused", reason: "cancelled", detail: "" };
 
 /** Returns null unless the post is done with `entry`. */
@@ -14,18 +18,28 @@ function getFinalResult(entry: OutboxEntry): UpdateResult | null {
   return "version" in entry || "reason" in entry ? entry : null;
 }
 
-/** Submits `operation`, and puts a report that `post` cannot save now in its outbox. */
+/** Whether an owner would refuse `report` at the time of `status`, and so at any later time. */
+export function isTooOld(report: Partial<ManualReport>, status: PostStatus): boolean {
+  const lifetimeMillis = Math.max(status.expiry_ms, (report.valid_s ?? 0) * 1000);
+  // The clock of a recovering post can be wrong.
+  return (
+    status.state !== "recovering" && (report.observed_at ?? Infinity) < status.time - lifetimeMillis
+  );
+}
+
+/** Submits `operation`, and puts a report that the post cannot save now in its outbox. */
 export async function submitOrQueue(
   client: PostClient,
-  post: string,
+  status: PostStatus,
   operation: Operation,
 ): Promise<UpdateResult> {
   const result = await client.submitOperation(operation);
   if (operation.change.method !== "PUT" || result.status !== "refused") return result;
   if (!TRANSIENT_REASONS.includes(result.reason)) return result;
+  if (isTooOld(operation.change.body, status)) return { ...result, reason: "too_old" };
   try {
     const entry = await client.addToOutbox(operation);
-    return getFinalResult(entry) ?? { status: "queued", reason: result.reason, post };
+    return getFinalResult(entry) ?? { status: "queued", reason: result.reason, post: status.post };
   } catch (error) {
     const isAnswered =
       error instanceof HttpError &&
@@ -42,8 +56,13 @@ export class Outbox {
   entries: OutboxEntry[] = [];
   private client: PostClient | null = null;
   private isRequestPending = false;
+  private readonly movingEntries = new Set<TrackedOperation>();
 
-  constructor(private readonly tracker: OperationTracker) {}
+  /** `onRemoved` is called with each report that a previous post no longer has. */
+  constructor(
+    private readonly tracker: OperationTracker,
+    private readonly onRemoved: (operation: Operation) => void,
+  ) {}
 
   /** After a failed request, the entries stay as they were. */
   async refreshEntries(client: PostClient, status: PostStatus): Promise<void> {
@@ -59,25 +78,60 @@ export class Outbox {
     if (client === this.client) this.isRequestPending = false;
   }
 
-  /** Cancels a waiting entry, or dismisses a refused one. Rejects if the post has not done so. */
-  async cancelEntry({ track_id: trackId, status }: OutboxEntry): Promise<void> {
+  /**
+   * Sends each report that waits at a post other than `post` again, since that one can be lost,
+   * unless that post says that it is done with the report.
+   */
+  moveQueuedReports(post: string, directory: PostDirectory, token: string): void {
+    for (const tracked of this.tracker.entries) {
+      const { result } = tracked;
+      if (result?.status !== "queued" || result.post === post || this.movingEntries.has(tracked))
+        continue;
+      const url = directory.findUrl(result.post);
+      void this.moveReport(tracked, url === null ? null : new PostClient(url, token));
+    }
+  }
+
+  /**
+   * Cancels a waiting entry, or dismisses a refused one. `canBeNewTrack` says that it is a voice
+   * report whose id the picture lacks, possibly because of the filter. Rejects if the post has not done so.
+   */
+  async cancelEntry(
+    { track_id: trackId, status }: OutboxEntry,
+    canBeNewTrack: boolean,
+  ): Promise<void> {
     const tracked = this.tracker.entries.find(
       (entry) => isQueued(entry) && entry.operation.trackId === trackId,
     );
-    const change = tracked?.operation.change;
-    // Another post can hold the report too, and only a saved drop overrules that copy.
-    if (
-      tracked?.hasUnknownAttempt &&
-      change?.method === "PUT" &&
-      change.isNewTrack &&
-      status !== "refused"
-    )
-      await this.tracker.cancelReport(trackId);
-    else {
+    const isNewTrack =
+      canBeNewTrack && (await this.client?.findTrack(trackId).catch(() => undefined)) === null;
+    // Any console can have sent the report to another post too, and only a drop overrules that copy.
+    if (isNewTrack && status !== "refused") {
+      const { result } = await this.tracker.cancelReport(trackId);
+      if (result?.status === "refused") await this.client?.cancelOutboxEntry(trackId);
+    } else {
       await this.client?.cancelOutboxEntry(trackId);
       if (tracked) this.tracker.setResult(tracked, CANCELLATION);
     }
     this.entries = this.entries.filter((entry) => entry.track_id !== trackId);
+  }
+
+  private async moveReport(tracked: TrackedOperation, previous: PostClient | null): Promise<void> {
+    this.movingEntries.add(tracked);
+    const entry = await Promise.race([
+      previous?.findOutboxEntry(tracked.operation.trackId).catch(() => undefined),
+      sleep(PREVIOUS_POST_TIMEOUT_MILLIS).then(() => undefined),
+    ]);
+    this.movingEntries.delete(tracked);
+    if (!isQueued(tracked) || !this.tracker.entries.includes(tracked)) return;
+    if (entry === null) this.onRemoved(tracked.operation);
+    // A refusal can be that post's alone.
+    if (entry === null || (entry !== undefined && "version" in entry)) {
+      this.applyEntry(tracked, entry);
+      return;
+    }
+    this.tracker.setResult(tracked, { status: "unknown" });
+    await this.tracker.sendAttempt(tracked);
   }
 
   private async requestEntries(client: PostClient, status: PostStatus): Promise<void> {
@@ -91,14 +145,18 @@ export class Outbox {
     for (const tracked of queuedEntries) {
       const { trackId } = tracked.operation;
       const listed = entries.find((entry) => entry.track_id === trackId);
-      const entry = listed ?? (await client.findOutboxEntry(trackId));
-      // A post forgets a finished entry, whatever its result, and another decision can replace one.
-      if (!entry || entry.decided_at > tracked.operation.decidedAtMillis) {
-        this.tracker.removeEntry(tracked);
-        continue;
-      }
-      const result = getFinalResult(entry);
-      if (result) this.tracker.setResult(tracked, result);
+      this.applyEntry(tracked, listed ?? (await client.findOutboxEntry(trackId)));
     }
+  }
+
+  /** `entry` is what the post of `tracked` has for its track. */
+  private applyEntry(tracked: TrackedOperation, entry: OutboxEntry | null): void {
+    // A post forgets a finished entry, whatever its result, and another decision can replace one.
+    if (!entry || entry.decided_at > tracked.operation.decidedAtMillis) {
+      this.tracker.removeEntry(tracked);
+      return;
+    }
+    const result = getFinalResult(entry);
+    if (result) this.tracker.setResult(tracked, result);
   }
 }

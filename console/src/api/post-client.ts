@@ -2,6 +2,7 @@ import type { Operation, TrackChange } from "./operation";
 import type {
   DemoStatus,
   DuplicateList,
+  LocalContact,
   OutboxEntry,
   PostStatus,
   RecordedTrack,
@@ -13,7 +14,7 @@ import type {
 const REQUEST_TIMEOUT_MILLIS = 10_000;
 /** A whole picture is about 15 MB. */
 const HISTORY_TIMEOUT_MILLIS = 60_000;
-/** A filter with this prefix makes a response empty. */
+/** A filter with this prefix leaves a response only the tracks with alerts. */
 const UNUSED_ID_PREFIX = "~~~~~~~~";
 const HTTP_METHODS_OF_MERGES: Partial<Record<TrackChange["method"], string>> = {
   MERGE: "PUT",
@@ -67,14 +68,23 @@ export class PostClient {
     return this.requestIfFound("GET", `/v1/tracks/${encodeURIComponent(trackId)}`);
   }
 
+  getAlertTracks(): Promise<SavedTrack[]> {
+    return this.requestTracks("/v1/tracks", { id_prefix: UNUSED_ID_PREFIX, allow_stale: "true" });
+  }
+
+  async getAlertContacts(): Promise<LocalContact[]> {
+    const path = `/v1/local-contacts?id_prefix=${UNUSED_ID_PREFIX}&known=true`;
+    return (await this.requestJson<{ contacts: LocalContact[] }>("GET", path)).contacts;
+  }
+
   /** Rejects with status 404 if the post has no record of that time. */
   getTracksAt(timeMillis: number, filter: Record<string, string>): Promise<RecordedTrack[]> {
-    return this.requestHistory("/v1/tracks", { ...filter, at: String(timeMillis) });
+    return this.requestTracks("/v1/tracks", { ...filter, at: String(timeMillis) });
   }
 
   getVersions(trackId: string, since: number, until?: number): Promise<RecordedTrack[]> {
     const period = { since: String(since), until: String(until ?? "") };
-    return this.requestHistory(`/v1/history/${encodeURIComponent(trackId)}`, period);
+    return this.requestTracks(`/v1/history/${encodeURIComponent(trackId)}`, period);
   }
 
   getDuplicates(): Promise<DuplicateList> {
@@ -133,7 +143,7 @@ export class PostClient {
     );
   }
 
-  private async requestHistory(
+  private async requestTracks(
     path: string,
     query: Record<string, string>,
   ): Promise<RecordedTrack[]> {

@@ -131,7 +131,7 @@ export class PostSession {
   private async sendOperation(client: PostClient, operation: Operation): Promise<UpdateResult> {
     const result = await new Promise<UpdateResult>((resolve) => {
       this.resultCallbacks.add(resolve);
-      void submitOrQueue(client, this.status.post, operation)
+      void submitOrQueue(client, this.status, operation)
         .then(resolve)
         .finally(() => this.resultCallbacks.delete(resolve));
     });

@@ -53,6 +53,8 @@ export interface Alert {
   order_uncertain?: true;
   /** Of a local contact: the saved track lacks the alert. */
   unsaved?: true;
+  /** Set by the console: the post that had the unsaved alert when the console lost its stream. */
+  retainedFrom?: string;
 }
 
 /** The optional values that a source can state about a track. */
@@ -84,6 +86,8 @@ export interface TrackDetails extends TrackClaims {
   alerts?: Alert[];
   withdrawn?: true;
   conflicts?: Conflict[];
+  /** Who states the other side of each conflict, and the disputed values under an amendment. */
+  claims?: Conflict[];
   /** The position has only its time of receipt. */
   undated?: true;
   source?: string;
@@ -115,8 +119,6 @@ export interface LocalContact extends Track {
   unsaved_since?: number;
   /** The post's picture has a live track with this id, whose identity the contact includes. */
   known?: true;
-  /** The post has converged, and the position is still unsaved. */
-  detached?: true;
 }
 
 /** Two tracks that are likely one object. */
@@ -142,6 +144,8 @@ export interface RecordedTrack extends SavedTrack {
   owner: string;
   unconfirmed?: true;
   dropped?: true;
+  /** The post did not record the time before this version. */
+  after_gap?: true;
 }
 
 export interface StreamStatus {
@@ -215,6 +219,8 @@ export interface PostStatus {
   post: string;
   state: PostState;
   state_since: number;
+  /** Changes with each restart. A post before 0.5.0 omits it. */
+  process_started_at?: number;
   /** Null until the post has joined a cluster. */
   history_id: string | null;
   time: number;

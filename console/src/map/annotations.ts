@@ -1,8 +1,8 @@
 // What is drawn above the symbols: labels, alerts, the selection, and the filter's area.
 
-import type { DetachedMark, MapGeometry, Scene, TrackView } from "../picture/messages";
+import type { MapGeometry, Scene, TrackView } from "../picture/messages";
 import { STALE } from "../picture/track-age";
-import { formatDuration, formatTime, truncateText } from "../ui/format";
+import { formatDuration, isolateText, truncateText } from "../ui/format";
 import { getAlertMarks, getQualifiers } from "../ui/track-text";
 import { MONOSPACE_FONT } from "./canvas";
 import {
@@ -29,7 +29,6 @@ const ALERT_COLOUR = "#ff5147";
 const MEASUREMENT_COLOUR = "#5cb3ff";
 const ALERT_RING_WIDTH_PIXELS = 4;
 const MAX_TAG_NAME_LENGTH = 32;
-const MAX_MARK_LABEL_COUNT = 100;
 const CROSSHAIR_PATH = "M-16 0H-4M4 0H16M0-16V-4M0 4V16M-10 0a10 10 0 1 0 20 0a10 10 0 1 0-20 0";
 
 /** Where the tag of the track with `id` was drawn, in pixels from the map's top left corner. */
@@ -61,11 +60,9 @@ export function drawSelection(
   { track, trail }: NonNullable<Scene["selected"]>,
 ): TagArea {
   const points = trail.map((point) => projectPoint(viewport, point));
-  const line = new Path2D();
-  for (const point of points) line.lineTo(point.x, point.y);
   context.strokeStyle = context.fillStyle = SELECTION_COLOUR;
   context.lineWidth = 1.25;
-  context.stroke(line);
+  context.stroke(createLine(viewport, points, (index) => trail[index].followsGap === true));
   for (const point of points) context.fillRect(point.x - 1.5, point.y - 1.5, 3, 3);
   drawAccuracyCircle(context, viewport, track);
   return drawTaggedSymbol(
@@ -94,35 +91,6 @@ export function drawAlerts(
   return alerts
     .toReversed()
     .map((alert) => drawTaggedSymbol(context, viewport, alert, getAlertColour(alert)));
-}
-
-/** Marks each position that stayed unsaved, with a line to its track. */
-export function drawDetachedMarks(
-  context: CanvasRenderingContext2D,
-  viewport: Viewport,
-  marks: DetachedMark[],
-): void {
-  const lines = new Path2D();
-  context.font = `11px ${MONOSPACE_FONT}`;
-  context.strokeStyle = context.fillStyle = LOCAL_CONTACT_COLOUR;
-  let labelCount = 0;
-  for (const { name, observedAt, position, trackPosition } of marks) {
-    const [{ x, y }, start] = [position, trackPosition].map((point) =>
-      projectPoint(viewport, point),
-    );
-    if (x < 0 || y < 0 || x > viewport.width || y > viewport.height) continue;
-    lines.moveTo(start.x, start.y);
-    lines.lineTo(x, y);
-    lines.rect(x - 2, y - 2, 4, 4);
-    if (labelCount++ < MAX_MARK_LABEL_COUNT)
-      context.fillText(
-        `UNSAVED ${truncateText(name, MAX_TAG_NAME_LENGTH)} ${formatTime(observedAt)}`,
-        x + 7,
-        y - 16,
-      );
-  }
-  context.lineWidth = 1;
-  context.stroke(lines);
 }
 
 /** Marks the position of a track that the operator is entering. */
@@ -157,13 +125,7 @@ export function drawMeasurement(
   { path, text }: Measurement,
 ): void {
   const points = path.map((point) => projectPoint(viewport, point));
-  const line = new Path2D();
-  points.forEach(({ x, y }, index) => {
-    // A long path can leave the world's image on one side and enter it on the other.
-    const isContinuous = Math.abs(x - points[Math.max(0, index - 1)].x) < getScale(viewport) / 2;
-    if (isContinuous) line.lineTo(x, y);
-    else line.moveTo(x, y);
-  });
+  const line = createLine(viewport, points);
   for (const { x, y } of [points[0], points[points.length - 1]]) line.rect(x - 2, y - 2, 4, 4);
   context.strokeStyle = MEASUREMENT_COLOUR;
   context.lineWidth = 2;
@@ -176,6 +138,22 @@ export function drawMeasurement(
   context.fillRect(x - width / 2, y - 10, width, 20);
   context.fillStyle = HALO_COLOUR;
   context.fillText(text, x - width / 2 + 6, y + 1);
+}
+
+/** Connects `points`, which are in pixels, except with each index that `followsGap` accepts. */
+function createLine(
+  viewport: Viewport,
+  points: Point[],
+  followsGap?: (index: number) => boolean,
+): Path2D {
+  const line = new Path2D();
+  points.forEach(({ x, y }, index) => {
+    // A path can leave the world's image on one side and enter it on the other.
+    const isContinuous = Math.abs(x - points[Math.max(0, index - 1)].x) < getScale(viewport) / 2;
+    if (isContinuous && !followsGap?.(index)) line.lineTo(x, y);
+    else line.moveTo(x, y);
+  });
+  return line;
 }
 
 function getAlertColour({ details }: TrackView): string {
@@ -215,9 +193,9 @@ function drawTaggedSymbol(
   context.lineWidth = isAlertRing ? ALERT_RING_WIDTH_PIXELS : 2;
   context.stroke();
   const text = [
-    ...getQualifiers(track),
+    ...getQualifiers(track).map(isolateText),
     ...getAlertMarks(track),
-    `${truncateText(track.label || track.id, MAX_TAG_NAME_LENGTH)}  ${formatDuration(track.ageMillis)}`,
+    `${isolateText(truncateText(track.label || track.id, MAX_TAG_NAME_LENGTH))}  ${formatDuration(track.ageMillis)}`,
   ].join(" ");
   context.font = `bold 12px ${MONOSPACE_FONT}`;
   context.fillStyle = track.isActiveAlert ? getAlertColour(track) : colour;

@@ -5,7 +5,6 @@ import {
   drawAlerts,
   drawArea,
   drawCrosshair,
-  drawDetachedMarks,
   drawLabels,
   drawMeasurement,
   drawSelection,
@@ -41,8 +40,8 @@ const MAX_FIT_ZOOM = 11;
 /** Keeps the outermost tracks of a fitted view clear of the map's buttons. */
 const FIT_MARGIN_PIXELS = 60;
 
-/** A track, by its id or by its slot in the worker's table. */
-export type PickedTrack = { id: string } | { slot: number };
+/** A track, by its id or by its slot in the worker's live or past table. */
+export type PickedTrack = { id: string } | { slot: number; isPast: boolean };
 
 export interface MapListener {
   onViewportChanged(): void;
@@ -228,7 +227,7 @@ export class MapView {
     );
     if (tag) return { id: tag.id };
     const slot = pickSlot(geometry, this.viewport, pixel, isSymbolOpaqueAt);
-    return slot === null ? null : { slot };
+    return slot === null ? null : { slot, isPast: this.scene.playback !== undefined };
   }
 
   private onDrag(previous: Point, current: Point): void {
@@ -315,7 +314,6 @@ export class MapView {
     const context = beginFrame(getElement("annotation-canvas", HTMLCanvasElement), viewport);
     const area = this.draftArea ?? this.area;
     if (area) drawArea(context, viewport, area);
-    drawDetachedMarks(context, viewport, scene.detachedMarks);
     drawLabels(context, viewport, scene.geometry);
     if (this.measurement) drawMeasurement(context, viewport, this.measurement);
     this.tagAreas = drawAlerts(context, viewport, scene);

@@ -30,6 +30,8 @@ export class FilteredTracks {
   ) {
     this.ownerlessShards = new Set(request.ownerlessShards);
     const table = (this.table = picture.table);
+    table.hidden.fill(0);
+    picture.aliases.hideAliases();
     picture.localLayer.resolveContacts(request);
     const slots = new Uint32Array(table.slotCount);
     let count = 0;
@@ -62,8 +64,7 @@ export class FilteredTracks {
 
   /** Returns the slot of the live saved track with the id of `slot`. */
   findSavedSlot(slot: number): number | null {
-    const savedSlot = this.table.findSlot(this.table.id[slot]);
-    return savedSlot !== undefined && this.table.present[savedSlot] ? savedSlot : null;
+    return this.table.findLiveSlot(this.table.id[slot]) ?? null;
   }
 
   isOwnerless(slot: number): boolean {
@@ -104,18 +105,9 @@ export class FilteredTracks {
       newestTracks: slots
         .slice(-NAMED_ALERT_TRACK_COUNT)
         .reverse()
-        .map((slot) => this.getAlertView(slot)),
+        .map((slot) => this.getView(slot)),
       sinceMillis: times.reduce((first, time) => Math.min(first, time), Infinity),
     };
-  }
-
-  /** An alert is reported at the latest position, also if its symbol is at an older, saved one. */
-  private getAlertView(slot: number): TrackView {
-    const view = this.getView(slot);
-    const contact = this.picture.localLayer.findEntry(slot)?.contact;
-    return contact && contact.observed_at > view.observedAt
-      ? { ...view, latitude: contact.lat, longitude: contact.lon }
-      : view;
   }
 
   getName(slot: number): string {

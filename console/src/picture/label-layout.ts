@@ -3,7 +3,7 @@ import {
   LABEL_OFFSET_FRACTION,
   SELECTION_RADIUS_PIXELS,
 } from "../map/symbols";
-import { formatDuration, truncateText } from "../ui/format";
+import { formatDuration, removeDirectionControls, truncateText } from "../ui/format";
 import { getQualifiers } from "../ui/track-text";
 import type { FilteredTracks } from "./filtered-tracks";
 import { LEADER_VERTEX_FLOAT_COUNT, SYMBOL_FLOAT_COUNT, type MapLabel } from "./messages";
@@ -117,7 +117,9 @@ export function layOutLabels(
       details: tracks.table.details[slot],
       isLocal: tracks.isLocal(slot),
     });
-    const text = [...qualifiers, truncateText(tracks.getName(slot), MAX_NAME_LENGTH)].join(" ");
+    const text = removeDirectionControls(
+      [...qualifiers, truncateText(tracks.getName(slot), MAX_NAME_LENGTH)].join(" "),
+    );
     const ageClass = tracks.getAgeClass(slot);
     const ageText = ageClass === FRESH ? "" : ` ${formatDuration(tracks.getAgeMillis(slot))}`;
     const gapPixels = symbolPixels * LABEL_OFFSET_FRACTION + 1;

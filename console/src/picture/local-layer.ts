@@ -6,10 +6,10 @@ import {
   type LocalContact,
   type TrackDetails,
 } from "../api/types";
-import { toWorldX, toWorldY } from "../map/viewport";
 import { getAlertTimes } from "./alert-times";
+import type { AliasIndex } from "./alias-index";
 import { getJsonAttributes, getJsonObservation } from "./json-track";
-import type { ContactSummary, DetachedMark, SceneRequest } from "./messages";
+import type { ContactSummary, RetainedAlert, SceneRequest } from "./messages";
 import { EXERCISE_TRAIT, LOCAL_TRAIT, type TrackAttributes, type TrackTable } from "./track-table";
 
 /** As at a post: a stale contact stays this long, and an alert lasts a day. */
@@ -39,6 +39,7 @@ export class LocalLayer {
   /** `getDropMillis` returns when the track in a slot was dropped, or -Infinity. */
   constructor(
     private readonly table: TrackTable,
+    private readonly aliases: AliasIndex,
     private readonly getDropMillis: (slot: number) => number,
   ) {}
 
@@ -55,9 +56,13 @@ export class LocalLayer {
       if (!hasUnsavedAlert(contact)) return;
     }
     const slot = held?.slot ?? this.table.allocateSlot(id, true);
+    // A post's contact says nothing about an alert that the post has lost or never had.
+    const retainedAlerts = getRetainedAlerts(held).filter(
+      ({ kind }) => !contact.alerts?.some((alert) => alert.kind === kind),
+    );
     this.entryById.set(id, {
       slot,
-      contact,
+      contact: replaceAlerts(contact, [...(contact.alerts ?? []), ...retainedAlerts]),
       retainedFrom: null,
       hasEnded: false,
       freeAtMillis: null,
@@ -68,32 +73,63 @@ export class LocalLayer {
   /** The current post cannot end a contact that came from another. */
   endContact(id: string): void {
     const entry = this.entryById.get(id);
-    if (entry && !entry.retainedFrom) entry.hasEnded = true;
+    if (!entry || entry.retainedFrom) return;
+    removeAlerts(entry, (alert) => !alert.retainedFrom);
+    entry.retainedFrom = getRetainedAlerts(entry).at(0)?.retainedFrom ?? null;
+    entry.hasEnded = entry.retainedFrom === null;
   }
 
   /** Keeps the contacts of `post`, which can be destroyed or restart without them. */
   retainContacts(post: string): void {
-    for (const entry of this.entryById.values()) entry.retainedFrom ??= post;
+    for (const entry of this.entryById.values()) {
+      entry.retainedFrom ??= post;
+      const alerts = getAddedAlerts(entry.contact, {});
+      setAlerts(
+        entry,
+        alerts.map((alert) => ({ retainedFrom: post, ...alert, unsaved: true })),
+      );
+    }
   }
 
   /** No post ends a retained contact, so the console applies its operator's drop itself. */
   dropRetainedContact(id: string, timeMillis: number): void {
     const entry = this.entryById.get(id);
-    if (entry?.retainedFrom && getLatestMillis(entry.contact) <= timeMillis) entry.hasEnded = true;
+    if (!entry) return;
+    removeAlerts(entry, (alert) => !!alert.retainedFrom && (alert.alerted_at ?? 0) <= timeMillis);
+    if (entry.retainedFrom && getLatestMillis(entry.contact) <= timeMillis) entry.hasEnded = true;
+  }
+
+  /** Its post no longer has the alert. Unless `isCertain`, that post can have lost it. */
+  endRetainedAlert({ trackId, kind, post }: RetainedAlert, isCertain: boolean): void {
+    const entry = this.entryById.get(trackId);
+    if (!entry) return;
+    const alerts = (entry.contact.alerts ?? []).flatMap((alert): Alert[] => {
+      if (alert.kind !== kind || alert.retainedFrom !== post) return [alert];
+      return isCertain ? [] : [{ ...alert, order_uncertain: true }];
+    });
+    setAlerts(entry, alerts);
   }
 
   /** Decides for each id whether the table shows its contact or its saved track. */
   resolveContacts(request: SceneRequest): void {
     const { table } = this;
-    table.hidden.fill(0);
     for (const [id, entry] of this.entryById) {
       const savedSlot = table.findSlot(id);
-      const isCovered = savedSlot !== undefined && this.isCovered(entry, savedSlot);
+      const coveringSlot = table.findSlot(this.aliases.findPrimaryId(id) ?? id);
+      if (coveringSlot !== undefined && table.present[coveringSlot]) {
+        // The saved track decides when an alert that it has shown ends.
+        const { alerts } = table.details[coveringSlot];
+        if (alerts)
+          removeAlerts(
+            entry,
+            ({ kind, retainedFrom }) =>
+              !!retainedFrom && alerts.some((saved) => saved.kind === kind),
+          );
+      }
+      const isCovered = coveringSlot !== undefined && this.isCovered(entry, coveringSlot);
       if (entry.retainedFrom) entry.hasEnded ||= isCovered || isExpired(entry.contact, request);
-      const liveSlot = savedSlot !== undefined && table.present[savedSlot] ? savedSlot : null;
-      const isMarkOnly =
-        entry.contact.detached && liveSlot !== null && !hasUnsavedAlert(entry.contact);
-      const isShown = !entry.hasEnded && !isCovered && !isMarkOnly;
+      const liveSlot = table.findLiveSlot(id) ?? null;
+      const isShown = !entry.hasEnded && !isCovered;
       if (isShown) this.fillSlot(entry, savedSlot);
       if (isShown && liveSlot !== null) table.hidden[liveSlot] = 1;
       table.present[entry.slot] = Number(isShown);
@@ -118,6 +154,11 @@ export class LocalLayer {
       ).length,
       retainedCount: retainedPosts.length,
       retainedPosts: [...new Set(retainedPosts)],
+      retainedAlerts: entries.flatMap(({ contact: { track_id: trackId, alerts = [] } }) =>
+        alerts.flatMap(({ kind, retainedFrom: post, order_uncertain: isUncertain }) =>
+          post && !isUncertain ? { trackId, kind, post } : [],
+        ),
+      ),
       sinceMillis: entries.reduce(
         (first, { contact }) => Math.min(first, contact.unsaved_since ?? Infinity),
         Infinity,
@@ -125,32 +166,16 @@ export class LocalLayer {
     };
   }
 
-  /** Returns the positions that stayed unsaved, of the tracks whose slots pass `isIncluded`. */
-  getDetachedMarks(isIncluded: (slot: number) => boolean): DetachedMark[] {
-    const { table } = this;
-    return [...this.entryById].flatMap(([id, { contact, hasEnded }]) => {
-      const slot = contact.detached && !hasEnded ? table.findShownSlot(id) : undefined;
-      if (slot === undefined || !isIncluded(slot) || table.observedAt[slot] >= contact.observed_at)
-        return [];
-      return {
-        id,
-        name: table.label[slot] || id,
-        observedAt: contact.observed_at,
-        position: { x: toWorldX(contact.lon), y: toWorldY(contact.lat) },
-        trackPosition: { x: table.worldX[slot], y: table.worldY[slot] },
-      };
-    });
-  }
-
   /** Whether the saved track, or its drop, leaves the contact nothing to add. */
   private isCovered({ contact, retainedFrom }: Entry, savedSlot: number): boolean {
     const { table } = this;
     const savedMillis = table.observedAt[savedSlot];
+    // A drop ends only the alerts that were shown with it.
+    if (getAddedAlerts(contact, table.details[savedSlot]).length > 0) return false;
     if (!table.present[savedSlot]) {
       const latestMillis = getLatestMillis(contact);
       return latestMillis <= Math.max(savedMillis, this.getDropMillis(savedSlot));
     }
-    if (getAddedAlerts(contact, table.details[savedSlot]).length > 0) return false;
     // With an equal position, the current post's contact can still add an unsaved identity.
     return (
       savedMillis > contact.observed_at ||
@@ -172,9 +197,10 @@ export class LocalLayer {
       (saved.details.amended_at ?? 0) > (contact.amended_at ?? 0);
     const { details, ...identity } = hasSavedIdentity ? saved : own;
     const liveDetails = isLive ? saved.details : {};
-    const alerts = [...(liveDetails.alerts ?? []), ...getAddedAlerts(contact, liveDetails)].sort(
-      (first, second) => ALERT_KINDS.indexOf(first.kind) - ALERT_KINDS.indexOf(second.kind),
-    );
+    const { alerts } = replaceAlerts(contact, [
+      ...(liveDetails.alerts ?? []),
+      ...getAddedAlerts(contact, liveDetails),
+    ]);
     const { source, withdrawn, undated } = contact;
     return {
       ...identity,
@@ -186,7 +212,7 @@ export class LocalLayer {
         source,
         withdrawn,
         undated,
-        alerts: alerts.length > 0 ? alerts : undefined,
+        alerts,
       },
     };
   }
@@ -200,10 +226,7 @@ export class LocalLayer {
     table.version[slot] = entry.appliedVersion = version;
     table.setAttributes(slot, this.joinAttributes(entry, savedSlot));
     table.traits[slot] |= LOCAL_TRAIT;
-    if (
-      liveSlot !== null &&
-      (contact.detached || table.observedAt[liveSlot] > contact.observed_at)
-    ) {
+    if (liveSlot !== null && table.observedAt[liveSlot] > contact.observed_at) {
       table.setQuality(slot, table.quality[liveSlot]);
       table.setObservation(slot, table.getObservation(liveSlot));
       return;
@@ -213,17 +236,41 @@ export class LocalLayer {
   }
 }
 
+function replaceAlerts(contact: LocalContact, alerts: Alert[]): LocalContact {
+  const sorted = alerts.toSorted(
+    (first, second) => ALERT_KINDS.indexOf(first.kind) - ALERT_KINDS.indexOf(second.kind),
+  );
+  return { ...contact, alerts: sorted.length > 0 ? sorted : undefined };
+}
+
+function setAlerts(entry: Entry, alerts: Alert[]): void {
+  entry.contact = replaceAlerts(entry.contact, alerts);
+  entry.appliedVersion = -1;
+}
+
+function removeAlerts(entry: Entry, matches: (alert: Alert) => boolean): void {
+  const { alerts } = entry.contact;
+  if (alerts?.some(matches))
+    setAlerts(
+      entry,
+      alerts.filter((alert) => !matches(alert)),
+    );
+}
+
+function getRetainedAlerts(entry: Entry | undefined): Alert[] {
+  const alerts = entry?.hasEnded ? [] : (entry?.contact.alerts ?? []);
+  return alerts.filter((alert) => alert.retainedFrom);
+}
+
 function hasUnsavedAlert(contact: LocalContact): boolean {
   return getAddedAlerts(contact, {}).length > 0;
 }
 
-/** Returns the contact's unsaved alerts, except those that `saved` has or that its drop has ended. */
+/** Returns the contact's unsaved alerts, except those that `saved` has. */
 function getAddedAlerts({ alerts = [], known }: LocalContact, saved: TrackDetails): Alert[] {
   return alerts.filter(
-    ({ unsaved, kind, alerted_at: alertedAt = Infinity }) =>
-      (unsaved ?? !known) &&
-      alertedAt > (saved.dropped_at ?? 0) &&
-      !saved.alerts?.some((other) => other.kind === kind),
+    ({ unsaved, kind }) =>
+      (unsaved ?? !known) && !saved.alerts?.some((other) => other.kind === kind),
   );
 }
 

@@ -1,7 +1,7 @@
 // The contract between the page and the worker. The page has at most one scene request
 // outstanding, so a slow page skips scenes and no queue grows.
 
-import type { StreamStatus, TrackDetails, TrackQuality } from "../api/types";
+import type { Alert, StreamStatus, TrackDetails, TrackQuality } from "../api/types";
 import type { Point, Viewport } from "../map/viewport";
 import type { Observation } from "./stream-decoder";
 import type { TrackFilter } from "./track-filter";
@@ -53,7 +53,8 @@ export interface SceneRequest {
   rowCount: number;
   /** While true, no row of the list changes its index, unless an alert is raised. */
   isOrderHeld: boolean;
-  measuredIds: string[];
+  /** The ids that panels describe, besides the selected one. */
+  watchedIds: string[];
   selectedId: string | null;
 }
 
@@ -120,7 +121,8 @@ export interface MapLabel {
 
 /** Why the selected track is not shown. */
 export type Absence =
-  | { cause: "filtered" | "missing" }
+  /** `removed` is a drop that can still turn out to be a merge. */
+  | { cause: "filtered" | "missing" | "removed" }
   | { cause: "merged"; primaryId: string }
   | { cause: "dropped" | "expired" | "unshared"; timeMillis: number; wasAlert: boolean };
 
@@ -151,17 +153,24 @@ export interface ContactSummary {
   hostileCount: number;
   retainedCount: number;
   retainedPosts: string[];
+  /** Omits those that are marked as uncertain. */
+  retainedAlerts: RetainedAlert[];
   /** Infinity if no contact states since when it is unsaved. */
   sinceMillis: number;
 }
 
-/** A position that is newer than its track's, and was never saved. Points are world coordinates. */
-export interface DetachedMark {
-  id: string;
-  name: string;
+/** An unsaved alert that the console has kept from `post`. */
+export interface RetainedAlert {
+  trackId: string;
+  kind: Alert["kind"];
+  post: string;
+}
+
+/** A reported position, in world coordinates. */
+export interface TrailPoint extends Point {
   observedAt: number;
-  position: Point;
-  trackPosition: Point;
+  /** Whether positions are missing between the previous point and this one. */
+  followsGap?: boolean;
 }
 
 export interface PlaybackRequest {
@@ -190,14 +199,13 @@ export interface Scene {
   realAlerts: AlertSummary;
   exerciseAlerts: AlertSummary;
   contacts: ContactSummary;
-  detachedMarks: DetachedMark[];
   list: ListPage;
   selectedId: string | null;
   /** Null if `selectedId` is not in the filtered picture. */
-  selected: { track: TrackView; trail: Point[] } | null;
+  selected: { track: TrackView; trail: TrailPoint[] } | null;
   absence: Absence | null;
-  /** The last states of those `measuredIds` that the picture has had. */
-  measuredTracks: TrackView[];
+  /** By each of `watchedIds`: the last state of its track or primary, or null if there is none. */
+  watchedTracks: Map<string, TrackView | null>;
   health: StreamHealth;
   buildMillis: number;
 }
@@ -210,13 +218,13 @@ export type RowTarget = number | "best" | "certain";
 
 /** The worker sends one `answer` per query, in order. */
 export type WorkerQuery =
-  | { type: "pick"; slot: number }
+  | { type: "pick"; slot: number; isPast: boolean }
   | { type: "extent"; request: SceneRequest }
   | { type: "row"; request: SceneRequest; target: RowTarget };
 
 export interface WorkerAnswers {
   /** The id of the track. */
-  pick: string;
+  pick: string | null;
   extent: [Point, Point] | null;
   row: { rowIndex: number; trackId: string } | null;
 }
@@ -225,6 +233,7 @@ export type WorkerCommand =
   | { type: "connect"; source: StreamSource | null; filter: TrackFilter }
   | { type: "playback"; request: PlaybackRequest | null }
   | { type: "drop_retained"; trackId: string; timeMillis: number }
+  | { type: "end_retained_alert"; alert: RetainedAlert; isCertain: boolean }
   | { type: "scene"; request: SceneRequest };
 
 export type WorkerRequest = WorkerCommand | WorkerQuery;

@@ -8,13 +8,22 @@ import { UNCONFIRMED_FLAG } from "./stream-decoder";
 import { formatFilter } from "./track-filter";
 import { TrackList } from "./track-list";
 
-/** The picture that a post showed at an earlier time. It shares nothing with the live picture. */
+const RETRY_DELAY_MILLIS = 3000;
+const SLOT_RETENTION_MILLIS = 60_000;
+
+/**
+ * The picture that a post showed at an earlier time. It shares nothing with the live picture. An id
+ * keeps its slot from one time to the next, because the page and the list hold slots.
+ */
 export class PastPicture {
-  picture = new Picture();
-  list = new TrackList();
+  readonly picture = new Picture();
+  readonly list = new TrackList();
   private state: PlaybackState;
   private requestKey = "";
   private isLoading = false;
+  private retryAtMillis = Infinity;
+  /** By slot: the monotonic time until which its track was last shown. */
+  private readonly shownUntilMillis: number[] = [];
 
   constructor(public request: PlaybackRequest) {
     this.state = { timeMillis: request.timeMillis, phase: "loading", detail: "" };
@@ -40,7 +49,8 @@ export class PastPicture {
   private async loadTracks(filter: Record<string, string>): Promise<void> {
     const { url, token, timeMillis } = this.request;
     const requestKey = JSON.stringify([url, timeMillis, filter]);
-    if (this.isLoading || requestKey === this.requestKey) return;
+    const isRetryDue = performance.now() >= this.retryAtMillis;
+    if (this.isLoading || (requestKey === this.requestKey && !isRetryDue)) return;
     this.requestKey = requestKey;
     this.isLoading = true;
     let tracks: RecordedTrack[] = [];
@@ -53,23 +63,34 @@ export class PastPicture {
       this.state = { timeMillis, phase: isGap ? "unrecorded" : "failed", detail };
     }
     this.isLoading = false;
-    this.picture = createPicture(tracks);
-    this.list = new TrackList();
+    this.retryAtMillis =
+      this.state.phase === "failed" ? performance.now() + RETRY_DELAY_MILLIS : Infinity;
+    this.setTracks(tracks);
   }
-}
 
-function createPicture(tracks: RecordedTrack[]): Picture {
-  const picture = new Picture();
-  const { table } = picture;
-  for (const track of tracks) {
-    const slot = table.allocateSlot(track.track_id);
-    const attributes = getJsonAttributes(track);
-    const flags = attributes.flags | (track.unconfirmed ? UNCONFIRMED_FLAG : 0);
-    table.setAttributes(slot, { ...attributes, flags, owner: track.owner, epoch: track.epoch });
-    table.setQuality(slot, track);
-    table.setObservation(slot, getJsonObservation(track));
-    table.version[slot] = track.version;
-    table.present[slot] = 1;
+  private setTracks(tracks: RecordedTrack[]): void {
+    const { table, aliases } = this.picture;
+    const nowMillis = performance.now();
+    for (let slot = 0; slot < table.slotCount; slot++) {
+      if (table.id[slot] === "") continue;
+      aliases.forgetTrack(slot);
+      if (table.present[slot]) this.shownUntilMillis[slot] = nowMillis;
+      else if (nowMillis - this.shownUntilMillis[slot] > SLOT_RETENTION_MILLIS)
+        table.freeSlot(slot);
+      table.present[slot] = 0;
+    }
+    for (const track of tracks) {
+      const slot = table.findSlot(track.track_id) ?? table.allocateSlot(track.track_id);
+      const attributes = getJsonAttributes(track);
+      const flags = attributes.flags | (track.unconfirmed ? UNCONFIRMED_FLAG : 0);
+      table.resetSlot(slot);
+      table.setAttributes(slot, { ...attributes, flags, owner: track.owner, epoch: track.epoch });
+      table.setQuality(slot, track);
+      table.setObservation(slot, getJsonObservation(track));
+      table.version[slot] = track.version;
+      table.present[slot] = 1;
+      aliases.recordTrack(slot);
+    }
+    this.list.invalidateRows();
   }
-  return picture;
 }

@@ -1,4 +1,5 @@
 import type { StreamStatus } from "../api/types";
+import { AliasIndex } from "./alias-index";
 import { hasReturned } from "./track-return";
 import { LocalLayer } from "./local-layer";
 import {
@@ -39,12 +40,13 @@ export interface Removal {
 
 /**
  * Applies streams from any sequence of posts to one table, so that no track's version or
- * observation time decreases. A record that does not continue its stream throws, and the caller
+ * observation time decreases, except at a separation. A record that does not continue its stream throws, and the caller
  * opens a new stream.
  */
 export class Picture implements RecordListener {
   readonly table = new TrackTable();
-  readonly localLayer = new LocalLayer(this.table, (slot) => {
+  readonly aliases = new AliasIndex(this.table);
+  readonly localLayer = new LocalLayer(this.table, this.aliases, (slot) => {
     const drop = this.removalBySlot.get(slot)?.drop;
     return drop && !drop.isExpired ? drop.droppedAtMillis : -Infinity;
   });
@@ -142,6 +144,7 @@ export class Picture implements RecordListener {
       else if (status.time - removal.timeMillis < REMOVED_RETENTION_MILLIS) break;
       else if (!this.deferredBySlot.has(slot)) {
         this.removalBySlot.delete(slot);
+        this.aliases.forgetTrack(slot);
         this.table.freeSlot(slot);
       }
     }
@@ -171,14 +174,24 @@ export class Picture implements RecordListener {
     const { table } = this;
     const { slot, version } = binding;
     const header = binding.pendingHeader;
-    if (header) table.setAttributes(slot, header);
+    const held = table.details[slot];
+    // The held position can be that of a former alias.
+    const hasLostAlias =
+      header && held.merged_ids?.some((id) => !header.details.merged_ids?.includes(id));
+    if (header) {
+      this.aliases.forgetTrack(slot);
+      table.setAttributes(slot, header);
+      this.aliases.recordTrack(slot);
+    }
     // After a forced recovery, a later version can have an earlier observation.
-    if (observation.observedAt >= table.observedAt[slot]) {
+    if (observation.observedAt >= table.observedAt[slot] || hasLostAlias) {
       if (header) table.setQuality(slot, header.details);
       binding.pendingHeader = null;
       table.setObservation(slot, observation);
     }
     table.version[slot] = version;
+    const isNewObject = header && (header.details.dropped_at ?? 0) > (held.dropped_at ?? 0);
+    if (isNewObject || hasLostAlias) table.clearTrail(slot);
   }
 
   private endsRemoval(

@@ -1,7 +1,6 @@
-import type { Point } from "../map/viewport";
 import { FilteredTracks } from "./filtered-tracks";
 import { buildGeometry } from "./map-geometry";
-import type { Absence, Scene, SceneRequest, StreamHealth } from "./messages";
+import type { Absence, Scene, SceneRequest, StreamHealth, TrailPoint } from "./messages";
 import type { Picture } from "./picture";
 import { isLoading } from "./stream-connection";
 import { isFilterActive } from "./track-filter";
@@ -35,30 +34,34 @@ export function buildScene(
     realAlerts: tracks.summarizeAlerts(false),
     exerciseAlerts: tracks.summarizeAlerts(true),
     contacts: picture.localLayer.getSummary(),
-    detachedMarks: picture.localLayer.getDetachedMarks((slot) => tracks.includesSlot(slot)),
     list: list.getPage(tracks, isLoading(health)),
     selectedId: request.selectedId,
     selected: isSelectedShown
       ? { track: tracks.getView(selectedSlot), trail: getTrail(tracks, selectedSlot) }
       : null,
     absence: isSelectedShown ? null : getAbsence(picture, request, selectedSlot),
-    measuredTracks: request.measuredIds
-      .flatMap((id) => table.findShownSlot(id) ?? [])
-      .map((slot) => tracks.getView(slot)),
+    watchedTracks: new Map(
+      request.watchedIds.map((id) => {
+        const slot = table.findShownSlot(picture.aliases.findPrimaryId(id) ?? id);
+        // A slot of a playback keeps the values of another time, which can be a later one.
+        const isKnown = slot !== undefined && (table.present[slot] || picture.findRemoval(slot));
+        return [id, isKnown ? tracks.getView(slot) : null];
+      }),
+    ),
     health,
     buildMillis: performance.now() - startMillis,
   };
 }
 
 /** The trail of a local contact continues that of its saved track. */
-function getTrail(tracks: FilteredTracks, slot: number): Point[] {
+function getTrail(tracks: FilteredTracks, slot: number): TrailPoint[] {
   const savedSlot = tracks.isLocal(slot) ? tracks.findSavedSlot(slot) : null;
   return [savedSlot ?? [], slot].flat().flatMap((trailSlot) => tracks.table.getTrail(trailSlot));
 }
 
 function getAbsence(picture: Picture, request: SceneRequest, slot: number | undefined): Absence {
   const primaryId =
-    request.selectedId === null ? undefined : picture.table.findPrimaryId(request.selectedId);
+    request.selectedId === null ? undefined : picture.aliases.findPrimaryId(request.selectedId);
   if (primaryId !== undefined) return { cause: "merged", primaryId };
   if (slot === undefined) return { cause: "missing" };
   const removal = picture.findRemoval(slot);
@@ -66,10 +69,13 @@ function getAbsence(picture: Picture, request: SceneRequest, slot: number | unde
     const { isExpired, isUnshared, droppedAtMillis } = removal.drop;
     return {
       cause: isExpired ? "expired" : isUnshared ? "unshared" : "dropped",
-      timeMillis: (isExpired ? 0 : droppedAtMillis) || removal.timeMillis || request.timeMillis,
+      timeMillis:
+        (isExpired || isUnshared ? 0 : droppedAtMillis) || removal.timeMillis || request.timeMillis,
       wasAlert: picture.table.isActiveAlert(slot),
     };
   }
-  const isFiltered = (!removal || removal.type === "leave") && isFilterActive(request.filter);
+  const isFiltered =
+    (picture.table.present[slot] === 1 || removal?.type === "leave") &&
+    isFilterActive(request.filter);
   return { cause: isFiltered ? "filtered" : "missing" };
 }

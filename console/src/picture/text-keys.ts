@@ -16,7 +16,7 @@ const BASE_LETTERS: Partial<Record<string, string>> = {
   þ: "th",
   ς: "σ",
 };
-const IGNORED_CHARACTERS = /[\p{M}\p{Z}\p{Pd}\p{Cf}\s]/gu;
+const IGNORED_CHARACTERS = /[\p{M}\p{Z}\p{Pd}\p{Pc}\p{Cf}\s'’ʼ]/gu;
 const NON_ASCII_LETTERS = /[^\p{ASCII}]/gu;
 
 export interface TextKeys {
@@ -26,7 +26,7 @@ export interface TextKeys {
   sortKey: string;
 }
 
-/** Removes case, accents, spaces and hyphens. A text of nothing else stays as it is. */
+/** Removes case, accents, spaces, hyphens, underscores and apostrophes. A text of nothing else stays as it is. */
 export function normalizeText(text: string): string {
   return (
     text
@@ -37,18 +37,27 @@ export function normalizeText(text: string): string {
   );
 }
 
-export function createTextKeys(
-  id: string,
-  label: string,
-  { squawk = "", icao_address = "", merged_ids = [] }: TrackDetails,
-): TextKeys {
+export function createTextKeys(id: string, label: string, details: TrackDetails): TextKeys {
+  const {
+    squawk,
+    icao_address,
+    reported_label = "",
+    merged_ids = [],
+    conflicts = [],
+    claims = [],
+  } = details;
+  const statedTexts = [{ label, squawk, icao_address }, ...conflicts, ...claims].flatMap(
+    (values) => [values.label ?? "", values.squawk ?? "", values.icao_address ?? ""],
+  );
   // A number is preceded by its digit count, before a separator between two numbers is removed.
   const numberedName = (label || id).replaceAll(
     /0*(\d+)/g,
     (_, digits: string) => String(digits.length).padStart(3, "0") + digits,
   );
   return {
-    searchKeys: [id, label, squawk, icao_address, ...merged_ids].filter(Boolean).map(normalizeText),
+    searchKeys: [id, ...statedTexts, reported_label, ...merged_ids]
+      .filter(Boolean)
+      .map(normalizeText),
     sortKey: normalizeText(numberedName),
   };
 }

@@ -42,6 +42,11 @@ export class TrackList {
     };
   }
 
+  /** Makes the next page list the tracks again. A held order stays. */
+  invalidateRows(): void {
+    this.updateTimeMillis = -Infinity;
+  }
+
   /** An offset counts from the top if the selected track is not listed. */
   findRow(tracks: FilteredTracks, target: RowTarget, isLoading = false): WorkerAnswers["row"] {
     this.updateRowsIfDue(tracks, isLoading);

@@ -1,6 +1,7 @@
 import { DOMAINS, type TrackDetails, type TrackQuality } from "../api/types";
 import { DIMENSIONS } from "../map/symbols";
-import { toWorldX, toWorldY, type Point } from "../map/viewport";
+import { toWorldX, toWorldY } from "../map/viewport";
+import type { TrailPoint } from "./messages";
 import type { Observation, TrackHeader } from "./stream-decoder";
 import { createTextKeys, type TextKeys } from "./text-keys";
 
@@ -56,10 +57,12 @@ export class TrackTable {
   dimension = new Uint8Array(INITIAL_CAPACITY);
   traits = new Uint8Array(INITIAL_CAPACITY);
   validitySeconds = new Uint32Array(INITIAL_CAPACITY);
-  /** 1 for a saved track whose local contact is shown in its place. */
+  /** 1 for a saved track whose local contact or primary is shown in its place. */
   hidden = new Uint8Array(INITIAL_CAPACITY);
   /** Per slot, a ring of earlier world positions. */
   private trailCoordinates = new Float32Array(INITIAL_CAPACITY * TRAIL_POINT_COUNT * 2);
+  /** The observation time of each of those positions, in Unix seconds. */
+  private trailSeconds = new Uint32Array(INITIAL_CAPACITY * TRAIL_POINT_COUNT);
   private trailWriteCount = new Uint32Array(INITIAL_CAPACITY);
   /** Computed on demand, and discarded when the slot's attributes change. */
   private readonly textKeys: (TextKeys | undefined)[] = [];
@@ -79,6 +82,12 @@ export class TrackTable {
     return this.slotById.get(id);
   }
 
+  /** Returns the slot of the saved track with `id`, unless that has been removed. */
+  findLiveSlot(id: string): number | undefined {
+    const slot = this.findSlot(id);
+    return slot !== undefined && this.present[slot] ? slot : undefined;
+  }
+
   isShown(slot: number): boolean {
     return this.present[slot] > this.hidden[slot];
   }
@@ -91,13 +100,6 @@ export class TrackTable {
   findShownSlot(id: string): number | undefined {
     const contactSlot = this.contactSlotById.get(id);
     return contactSlot !== undefined && this.isShown(contactSlot) ? contactSlot : this.findSlot(id);
-  }
-
-  /** Returns the id of the track that `aliasId` is merged into. */
-  findPrimaryId(aliasId: string): string | undefined {
-    return this.id.find(
-      (_, slot) => this.present[slot] && this.details[slot].merged_ids?.includes(aliasId),
-    );
   }
 
   getTextKeys(slot: number): TextKeys {
@@ -200,14 +202,21 @@ export class TrackTable {
   }
 
   /** Returns reported positions, oldest first. The last is the current one. */
-  getTrail(slot: number): Point[] {
+  getTrail(slot: number): TrailPoint[] {
     const writeCount = this.trailWriteCount[slot];
-    const trail: Point[] = [];
+    const trail: TrailPoint[] = [];
     for (let index = Math.max(0, writeCount - TRAIL_POINT_COUNT); index < writeCount; index++) {
       const offset = getTrailOffset(slot, index);
-      trail.push({ x: this.trailCoordinates[offset], y: this.trailCoordinates[offset + 1] });
+      trail.push({
+        x: this.trailCoordinates[offset],
+        y: this.trailCoordinates[offset + 1],
+        observedAt: 1000 * this.trailSeconds[offset / 2],
+      });
     }
-    return [...trail, { x: this.worldX[slot], y: this.worldY[slot] }];
+    return [
+      ...trail,
+      { x: this.worldX[slot], y: this.worldY[slot], observedAt: this.observedAt[slot] },
+    ];
   }
 
   clearTrail(slot: number): void {
@@ -216,6 +225,7 @@ export class TrackTable {
 
   private appendTrailPoint(slot: number): void {
     const offset = getTrailOffset(slot, this.trailWriteCount[slot]++);
+    this.trailSeconds[offset / 2] = this.observedAt[slot] / 1000;
     this.trailCoordinates[offset] = this.worldX[slot];
     this.trailCoordinates[offset + 1] = this.worldY[slot];
   }

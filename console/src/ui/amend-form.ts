@@ -3,6 +3,7 @@ import { isRefused, type OperationTracker } from "../api/operation-tracker";
 import type { Affiliation } from "../api/types";
 import type { TrackView } from "../picture/messages";
 import { addAffiliationOptions, getElement, setTextById, validateInput } from "./dom";
+import { DropDialog } from "./drop-dialog";
 import { MANUAL_ID_PREFIX } from "./manual-track-form";
 import { getLabelError } from "./operator-input";
 
@@ -11,7 +12,9 @@ export class AmendForm {
   private readonly form = getElement("amend-form", HTMLFormElement);
   private readonly affiliation = getElement("amend-affiliation", HTMLSelectElement);
   private readonly label = getElement("amend-label", HTMLInputElement);
-  private readonly dropDialog = getElement("drop-dialog", HTMLDialogElement);
+  private readonly dropDialog = new DropDialog(
+    (track) => void this.submitChange(track, { method: "DELETE", isUnsaved: !track.isSaved }),
+  );
   /** The track that the panel showed last. */
   private track: TrackView | null = null;
 
@@ -21,6 +24,7 @@ export class AmendForm {
   ) {
     addAffiliationOptions(this.affiliation);
     validateInput(this.label, getLabelError);
+    this.form.onreset = () => setTextById("amend-note", "");
     this.form.onsubmit = (event) => {
       event.preventDefault();
       if (this.track) this.amendTrack(this.track);
@@ -28,8 +32,8 @@ export class AmendForm {
     const handlerById: Record<string, (track: TrackView) => unknown> = {
       "amend-clear": (track) =>
         this.submitChange(track, { method: "PATCH", body: { affiliation: null, label: null } }),
-      drop: (track) => this.confirmDrop(track),
-      "contact-drop": (track) => this.confirmDrop(track),
+      drop: (track) => this.dropDialog.open(track),
+      "contact-drop": (track) => this.dropDialog.open(track),
       reposition: onReposition,
       "contact-reposition": onReposition,
     };
@@ -40,12 +44,20 @@ export class AmendForm {
   get hasInput(): boolean {
     const isShown = this.form.offsetParent !== null;
     return (
-      isShown && (this.affiliation.value !== "" || this.label.value !== "" || this.dropDialog.open)
+      isShown &&
+      (this.affiliation.value !== "" || this.label.value !== "" || this.dropDialog.isOpen)
     );
   }
 
-  showTrack(track: TrackView): void {
-    if (track.id !== this.track?.id) {
+  /** `track` is null if the picture lacks the selected track. */
+  showTrack(track: TrackView | null): void {
+    this.dropDialog.showTrack(track);
+    if (!track) return;
+    if (this.track && track.details.merged_ids?.includes(this.track.id)) {
+      const hasValue = this.affiliation.value !== "" || this.label.value !== "";
+      const note = `${this.track.id} has been merged into this track, which Amend now changes.`;
+      setTextById("amend-note", hasValue ? note : "");
+    } else if (track.id !== this.track?.id) {
       this.form.reset();
       this.tracker.dismissEntries(
         (entry) => entry.operation.trackId !== track.id && !isRefused(entry),
@@ -63,14 +75,6 @@ export class AmendForm {
     };
     if (Object.keys(body).length === 0) this.affiliation.focus();
     else void this.submitChange(track, { method: "PATCH", body });
-  }
-
-  private confirmDrop(track: TrackView): void {
-    setTextById("drop-name", track.id);
-    setTextById("drop-label", track.label && ` (${track.label})`);
-    getElement("drop-confirm", HTMLElement).onclick = () =>
-      void this.submitChange(track, { method: "DELETE", isUnsaved: !track.isSaved });
-    this.dropDialog.showModal();
   }
 
   private async submitChange(track: TrackView, change: TrackChange): Promise<void> {

@@ -62,7 +62,8 @@ export function describeEvent(event: ClusterEvent): ListEntry {
   const source = event.previousOwner ? `${capitalizeText(event.previousOwner)} →` : "by";
   return [
     `${capitalizeText(reason)} ${source} ${capitalizeText(event.owner)}`,
-    `${time} · ${formatCount(event.trackCount, "track")}`,
+    // Without a previous owner, the time is when the post learned of the grant, as after its start.
+    `${time}${event.previousOwner ? "" : " or earlier"} · ${formatCount(event.trackCount, "track")}`,
   ];
 }
 

@@ -17,7 +17,7 @@ import {
   formatPosition,
   formatTime,
 } from "./format";
-import { describeType, getNotes, getStyleKind } from "./track-text";
+import { describeType, getNotes, getStyleKind, hasFix } from "./track-text";
 
 const KNOTS_PER_MPS = 3600 / 1852;
 const METRES_PER_FOOT = 0.3048;
@@ -54,8 +54,8 @@ export function showDetails(
     "age-class": details.withdrawn ? "withdrawn" : AGE_CLASS_NAMES[track.ageClass],
     observed: `${details.undated ? "received" : "reported"} ${formatTime(track.observedAt)}${details.withdrawn ? "" : ` · ${validity}`}`,
     id: track.id,
-    mgrs: formatMgrs(track.latitude, track.longitude),
-    position: formatPosition(track.latitude, track.longitude),
+    mgrs: hasFix(track) ? formatMgrs(track.latitude, track.longitude) : "unknown",
+    position: hasFix(track) ? formatPosition(track.latitude, track.longitude) : "unknown",
     accuracy: formatAccuracy(quality.accuracy_m, " m").trim(),
     ...formatMotion(track),
     exercise: details.exercise ? "Exercise: not a real track" : "",

@@ -3,9 +3,11 @@
 import type { Affiliation } from "../api/types";
 import { getContext2d } from "../map/canvas";
 import { drawSymbol, getSymbolCell } from "../map/symbols";
-import { capitalizeText, formatName } from "./format";
+import { capitalizeText, formatName, removeDirectionControls } from "./format";
 
 const ICON_PIXELS = 64;
+/** Longer than a double click, and than the time from seeing a button to pressing it. */
+const RETARGET_DELAY_MILLIS = 1000;
 const AFFILIATION_OPTIONS: Affiliation[] = [
   "unknown",
   "hostile",
@@ -41,7 +43,8 @@ export function createButton(text: string, onClick: () => void): HTMLButtonEleme
 
 /** Leaves equal text alone, which keeps the operator's text selection and avoids a layout. */
 export function setText(element: Element, text: string): void {
-  if (element.textContent !== text) element.textContent = text;
+  const shownText = removeDirectionControls(text);
+  if (element.textContent !== shownText) element.textContent = shownText;
 }
 
 export function setTextById(id: string, text: string): void {
@@ -57,6 +60,24 @@ export function setChildCount(
   while (parent.children.length > count) parent.lastElementChild?.remove();
   while (parent.children.length < count) parent.append(createChild());
   return [...parent.children] as HTMLElement[];
+}
+
+const retargetTimers = new WeakMap<HTMLElement, ReturnType<typeof setTimeout>>();
+
+/**
+ * `targetKey` identifies what `button` acts on. When it changes, the button takes no input for a
+ * moment, so a click that was meant for the previous target does nothing.
+ */
+export function setButtonTarget(button: HTMLElement, targetKey: string): void {
+  const previousKey = button.dataset.target ?? targetKey;
+  button.dataset.target = targetKey;
+  if (targetKey === previousKey) return;
+  button.inert = true;
+  clearTimeout(retargetTimers.get(button));
+  retargetTimers.set(
+    button,
+    setTimeout(() => (button.inert = false), RETARGET_DELAY_MILLIS),
+  );
 }
 
 export function setSymbolIcon(canvas: HTMLCanvasElement, cell: number): HTMLCanvasElement {

@@ -7,6 +7,9 @@ const HALF_METRE_DEGREES = 0.5 / 111_300;
 const MGRS_SQUARE_LENGTH = 12;
 /** The library applies the wide zones of band X only below 84°N. */
 const MAX_SVALBARD_LATITUDE = 84 - 1e-10;
+/** Embeddings, overrides and isolates, which also reorder the text that follows them. */
+const DIRECTION_CONTROLS = /[\u202a-\u202e\u2066-\u2069]/g;
+const LEFT_TO_RIGHT_MARK = "\u200e";
 const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 
 /** Returns a dash for NaN, the unknown value. */
@@ -85,6 +88,15 @@ export function formatMgrs(latitude: number, longitude: number): string {
 
 export function truncateText(text: string, maxLength: number): string {
   return text.length > maxLength ? `${text.slice(0, maxLength - 1)}…` : text;
+}
+
+export function removeDirectionControls(text: string): string {
+  return text.replaceAll(DIRECTION_CONTROLS, "");
+}
+
+/** Keeps a user's `text`, which can run from right to left, from reordering what follows it. */
+export function isolateText(text: string): string {
+  return removeDirectionControls(text) + LEFT_TO_RIGHT_MARK;
 }
 
 /** Returns a snake-case name as words. */

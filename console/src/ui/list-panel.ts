@@ -2,6 +2,7 @@ import {
   SORT_KEYS,
   type ListPage,
   type RowTarget,
+  type Scene,
   type SceneRequest,
   type Subset,
   type TrackView,
@@ -77,6 +78,7 @@ export class ListPanel {
       store.updateQuery({ subset: null });
     };
     getElement("search", HTMLElement).onkeydown = (event) => {
+      if (event.isComposing) return;
       if (event.key !== "Enter" && event.key !== "ArrowDown") return;
       event.preventDefault();
       this.scroller.focus();
@@ -122,9 +124,9 @@ export class ListPanel {
     this.scroller.scrollTop = Math.min(top, Math.max(scrollTop, top + ROW_PIXELS - clientHeight));
   }
 
-  /** `selectedId` is the selection that `page` was built for. */
-  showPage(page: ListPage, selectedId: string | null): void {
-    this.showSummary(page);
+  showPage({ list: page, selectedId, playback }: Scene): void {
+    // A playback that is loading, or has failed, does not know that the picture was empty.
+    this.showSummary(page, !playback || playback.phase === "shown" || page.matchCount > 0);
     getElement("list-extent", HTMLElement).style.height = `${page.rowCount * ROW_PIXELS}px`;
     if (selectedId !== this.revealedId && (page.selectedRowIndex >= 0 || selectedId === null)) {
       this.revealedId = selectedId;
@@ -164,7 +166,10 @@ export class ListPanel {
     this.moveSelection(offset);
   }
 
-  private showSummary({ matchCount, appendedCount, canHideExactMatch }: ListPage): void {
+  private showSummary(
+    { matchCount, appendedCount, canHideExactMatch }: ListPage,
+    isLoaded: boolean,
+  ): void {
     const { query, filter } = this.store.state;
     for (const sortKey of SORT_KEYS) {
       getElement(`sort-${sortKey}`, HTMLElement).dataset.order =
@@ -177,7 +182,7 @@ export class ListPanel {
     setTextById("list-held", this.isOrderHeld && matchCount > 1 ? `order held${appended}` : "");
     const isRestricted = isFilterActive(filter) || query.subset !== null;
     getElement("list-empty", HTMLElement).hidden =
-      matchCount > 0 && !(canHideExactMatch && isRestricted);
+      !isLoaded || (matchCount > 0 && !(canHideExactMatch && isRestricted));
     getElement("list-filter-reset", HTMLElement).hidden = !isRestricted;
     const unrestrictedText = query.search.trim()
       ? "No track matches."

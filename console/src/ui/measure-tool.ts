@@ -1,10 +1,11 @@
 import { computeGeodesic, getGreatCirclePath, type Coordinates } from "../map/geodesy";
 import type { MapView } from "../map/map-view";
 import { toLatitude, toLongitude, type Point } from "../map/viewport";
-import type { TrackView } from "../picture/messages";
+import type { Scene } from "../picture/messages";
 import { FRESH } from "../picture/track-age";
 import { getElement, setTextById } from "./dom";
 import { formatBearing, formatDuration, formatInteger, formatMgrs, formatRange } from "./format";
+import { hasFix } from "./track-text";
 
 const METRES_PER_NAUTICAL_MILE = 1852;
 const MILS_PER_TURN = 6400;
@@ -12,7 +13,7 @@ const MILS_PER_TURN = 6400;
 interface Endpoint {
   /** Null for a point on the map. */
   trackId: string | null;
-  /** Null until a scene has had the track. */
+  /** Null while the scene lacks the track. */
   coordinates: Coordinates | null;
   description: string;
 }
@@ -66,11 +67,16 @@ export class MeasureTool {
     this.showMeasurement();
   }
 
-  /** `tracks` are those of `trackIds` that the picture has had, in their last states. */
-  showTracks(tracks: TrackView[]): void {
+  /** An end without a track in the picture has no position, so nothing is measured. */
+  showTracks(tracks: Scene["watchedTracks"]): void {
     for (const endpoint of this.endpoints) {
-      const track = tracks.find(({ id }) => id === endpoint.trackId);
-      if (!track) continue;
+      const track = tracks.get(endpoint.trackId ?? "");
+      if (track === undefined) continue;
+      if (track === null || !hasFix(track)) {
+        endpoint.coordinates = null;
+        endpoint.description = `${endpoint.trackId} (${track ? "position unknown" : "not in this picture"})`;
+        continue;
+      }
       const age = `${formatDuration(track.ageMillis)} old`;
       const qualifier = track.isIncluded
         ? track.ageClass === FRESH

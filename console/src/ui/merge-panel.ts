@@ -1,9 +1,18 @@
 import type { OperationTracker } from "../api/operation-tracker";
 import type { PostClient } from "../api/post-client";
 import type { Duplicate, DuplicateList } from "../api/types";
-import type { TrackView } from "../picture/messages";
-import { createElement, getElement, setChildCount, setText, setTextById } from "./dom";
+import type { Scene, TrackView } from "../picture/messages";
+import {
+  createElement,
+  getElement,
+  setButtonTarget,
+  setChildCount,
+  setText,
+  setTextById,
+} from "./dom";
 import { formatInteger } from "./format";
+import { findMergeDoubts } from "./merge-doubts";
+import { describeTrack } from "./track-text";
 
 /** A post scans its picture every 3 s. */
 const POLL_INTERVAL_MILLIS = 3000;
@@ -16,9 +25,11 @@ export class MergePanel {
   private readonly secondInput = getElement("merge-second", HTMLInputElement);
   private selectedId = "";
   private nextPollMillis = 0;
+  private isMerging = false;
 
   constructor(
     private readonly tracker: OperationTracker,
+    private readonly getClient: () => PostClient,
     private readonly onShowTrack: (trackId: string) => void,
   ) {
     getElement("duplicates-open", HTMLElement).onclick = () => this.open("");
@@ -38,18 +49,34 @@ export class MergePanel {
     this.card.hidden = true;
   }
 
-  /** A track that the operator selects while the form is open is the one to merge with. */
+  /** The ids of the listed duplicates. */
+  get trackIds(): string[] {
+    return this.isOpen ? this.getPairRows().flatMap(({ ids }) => ids) : [];
+  }
+
+  /** A track that the operator clicks while the form is open is the one to merge with. */
+  chooseTrack(trackId: string): void {
+    if (this.isOpen && trackId !== this.firstInput.value)
+      (this.firstInput.value ? this.secondInput : this.firstInput).value = trackId;
+  }
+
   showTrack({ id, details: { merged_ids: aliasIds = [] } }: TrackView): void {
-    if (id !== this.selectedId && id !== this.firstInput.value)
-      (this.firstInput.value ? this.secondInput : this.firstInput).value = id;
     this.selectedId = id;
     const list = getElement("detail-aliases", HTMLElement);
-    setChildCount(list, aliasIds.length, () => createItem("Separate")).forEach((item, index) => {
+    setChildCount(list, aliasIds.length, () => createItem("Separate…")).forEach((item, index) => {
       const [text, button] = [...item.children] as HTMLElement[];
       setText(text, `Also ${aliasIds[index]}`);
-      button.onclick = () =>
-        void this.tracker.startOperation(aliasIds[index], { method: "SEPARATE" }, 0);
+      setButtonTarget(button, aliasIds[index]);
+      button.onclick = () => void this.separateAlias(aliasIds[index], id);
     });
+  }
+
+  /** Describes the tracks of each listed pair, as far as the picture has them. */
+  showPairs(tracks: Scene["watchedTracks"]): void {
+    for (const { item, ids } of this.getPairRows()) {
+      const descriptions = ids.flatMap((id) => tracks.get(id) ?? []).map(describeTrack);
+      setText(item.querySelector("small") as HTMLElement, descriptions.join(", "));
+    }
   }
 
   /** The post looks for duplicates only while a console asks. */
@@ -85,6 +112,7 @@ export class MergePanel {
       const item = createItem("Show", "Merge");
       const [text, showButton, mergeButton] = [...item.children] as HTMLElement[];
       item.dataset.key = key;
+      item.append(createElement("small", ""));
       setText(
         text,
         `${pair.track_id} and ${pair.with}, ${formatInteger(pair.distance_m, " m")} apart`,
@@ -96,14 +124,35 @@ export class MergePanel {
     }
   }
 
+  private getPairRows(): { item: HTMLElement; ids: string[] }[] {
+    return ([...this.list.children] as HTMLElement[]).map((item) => ({
+      item,
+      ids: JSON.parse(item.dataset.key ?? "[]") as string[],
+    }));
+  }
+
+  private async separateAlias(aliasId: string, primaryId: string): Promise<void> {
+    const text = `Both tracks keep what was decided while they were one, such as an amendment. Each returns to its own latest position, and ids that were merged into ${aliasId} leave with it.`;
+    if (await confirmAction(`Separate ${aliasId} from ${primaryId}?`, text, "Separate"))
+      await this.tracker.startOperation(aliasId, { method: "SEPARATE" }, 0);
+  }
+
   private async submitForm(): Promise<void> {
-    if (await this.mergeTracks(this.firstInput.value.trim(), this.secondInput.value.trim()))
-      this.close();
+    const [firstId, secondId] = [this.firstInput.value.trim(), this.secondInput.value.trim()];
+    if (firstId === secondId) setTextById("duplicates-note", "Choose two different tracks.");
+    else if (await this.mergeTracks(firstId, secondId)) this.close();
   }
 
   /** Names the smaller id, whose symbol remains, so that the action's card stays with it. */
   private async mergeTracks(...trackIds: string[]): Promise<boolean> {
+    if (this.isMerging) return false;
     const [trackId, otherId] = trackIds.sort();
+    this.isMerging = true;
+    const doubts = await this.findDoubts(trackIds);
+    this.isMerging = false;
+    const title = `Merge ${trackId} and ${otherId}?`;
+    if (doubts.length > 0 && !(await confirmAction(title, doubts.join(" "), "Merge anyway")))
+      return false;
     const { result } = await this.tracker.startOperation(
       trackId,
       { method: "MERGE", body: { with: otherId } },
@@ -111,6 +160,30 @@ export class MergePanel {
     );
     return result?.status === "saved";
   }
+
+  /** Asks the post, because the filter can hide either track. The post refuses an unknown id. */
+  private async findDoubts(trackIds: string[]): Promise<string[]> {
+    const client = this.getClient();
+    const tracks = await Promise.all(trackIds.map((id) => client.findTrack(id))).catch(() => null);
+    if (!tracks) return ["The post did not answer, so the console could not compare the tracks."];
+    const [first, second] = tracks;
+    if (!first || !second) return [];
+    const redirections = [first, second].flatMap(({ track_id: id }, index) =>
+      id === trackIds[index] ? [] : `${trackIds[index]} is already merged into ${id}.`,
+    );
+    return [...redirections, ...findMergeDoubts(first, second)];
+  }
+}
+
+/** Resolves to whether the operator has pressed the button with `buttonText`. */
+function confirmAction(title: string, text: string, buttonText: string): Promise<boolean> {
+  const dialog = getElement("merge-dialog", HTMLDialogElement);
+  setTextById("merge-question", title);
+  setTextById("merge-text", text);
+  setTextById("merge-confirm", buttonText);
+  dialog.returnValue = "";
+  dialog.showModal();
+  return new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue !== "")));
 }
 
 function describeDuplicates(answer: DuplicateList | null): string {

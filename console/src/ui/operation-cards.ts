@@ -1,5 +1,5 @@
-import { isQueued, isUnresolved, type OperationTracker } from "../api/operation-tracker";
-import { createElement, getElement, setChildCount, setText } from "./dom";
+import { isOpen, isQueued, isUnresolved, type OperationTracker } from "../api/operation-tracker";
+import { createElement, getElement, setButtonTarget, setChildCount, setText } from "./dom";
 import { formatTime } from "./format";
 import { describeOperation, describeResult } from "./operation-text";
 
@@ -15,6 +15,8 @@ export function showOperationCards(tracker: OperationTracker): void {
       ] as HTMLElement[];
       const { status, text } = describeResult(entry, tracker.entries);
       card.dataset.status = status;
+      for (const button of [dismissButton, retryButton, cancelButton])
+        setButtonTarget(button, entry.operation.idempotencyKey);
       setText(title, describeOperation(entry.operation));
       setText(result, text);
       setText(time, `decided ${formatTime(entry.operation.decidedAtMillis)}`);
@@ -28,6 +30,19 @@ export function showOperationCards(tracker: OperationTracker): void {
       cancelButton.onclick = () => void tracker.cancelReport(trackId);
     },
   );
+}
+
+/** Warns before a sign-out discards an open action. */
+export function listenForSignOut(tracker: OperationTracker, onSignOut: () => void): void {
+  const signOut = () => {
+    tracker.discardEntries();
+    onSignOut();
+  };
+  getElement("sign-out-confirm", HTMLElement).onclick = signOut;
+  getElement("sign-out", HTMLElement).onclick = () =>
+    tracker.entries.some(isOpen)
+      ? getElement("sign-out-dialog", HTMLDialogElement).showModal()
+      : signOut();
 }
 
 function createCard(): HTMLElement {

@@ -23,7 +23,7 @@ const SUPERSEDED_TEXTS = {
 };
 
 export function describeRefusal({ reason, detail }: { reason: string; detail?: string }): string {
-  return REFUSAL_TEXTS[reason] ?? detail ?? formatName(reason);
+  return REFUSAL_TEXTS[reason] ?? detail?.replaceAll("track_id ", "track ") ?? formatName(reason);
 }
 
 function describeSaved(

@@ -46,8 +46,23 @@ export class PlaybackBar {
     this.onChange();
   }
 
-  /** `state` is undefined for a live scene. */
-  showState(state: PlaybackState | undefined, postName: string): void {
+  /** Shows `timeMillis` with a span that has it. Null returns to the live picture. */
+  setTime(timeMillis: number | null): void {
+    if (timeMillis === this.timeMillis) return;
+    if (timeMillis === null) {
+      this.close();
+      return;
+    }
+    const { span } = this;
+    const ageMinutes = (this.getClusterMillis() - timeMillis) / 60_000;
+    while (Number(span.value) <= ageMinutes && span.selectedIndex < span.length - 1)
+      span.selectedIndex++;
+    this.timeMillis = timeMillis;
+    this.updateRange();
+  }
+
+  /** `state` is undefined for a live scene. `wasCutOff` concerns the post at the time of `state`. */
+  showState(state: PlaybackState | undefined, postName: string, wasCutOff: boolean): void {
     this.showsPast = state !== undefined;
     document.body.classList.toggle("playback", this.isActive);
     getElement("playback", HTMLElement).hidden = !this.isActive;
@@ -58,10 +73,12 @@ export class PlaybackBar {
     const age = formatDuration(this.getClusterMillis() - state.timeMillis);
     setTextById("playback-time", `${date} ${formatTime(state.timeMillis)} · ${age} ago`);
     const notes: Record<PlaybackState["phase"], string> = {
-      shown: "",
+      shown: wasCutOff
+        ? `${postName} was cut off: positions can be old, and its unsaved contacts and alerts are not recorded.`
+        : "Unsaved contacts and alerts are not recorded.",
       loading: "Loading…",
       unrecorded: `${postName} has no record of this time.`,
-      failed: `The picture did not load: ${state.detail}`,
+      failed: `The picture did not load (${state.detail}). Trying again.`,
     };
     setTextById("playback-note", notes[state.phase]);
     if (this.isPlaying && state.phase !== "loading" && state.timeMillis === this.timeMillis)
@@ -72,8 +89,10 @@ export class PlaybackBar {
     const elapsedMillis = performance.now() - this.chosenAtMillis;
     if (elapsedMillis < MIN_FRAME_MILLIS) return;
     const nextMillis = timeMillis + Math.round(elapsedMillis * Number(this.speed.value));
-    this.isPlaying = nextMillis < this.getClusterMillis() - STEP_MILLIS;
-    if (this.isPlaying) this.chooseTime(nextMillis);
+    // A playback that has caught up follows the present.
+    this.chooseTime(
+      Math.max(timeMillis, Math.min(nextMillis, this.getClusterMillis() - STEP_MILLIS)),
+    );
   }
 
   private chooseTime(timeMillis: number): void {

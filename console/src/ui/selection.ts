@@ -18,10 +18,13 @@ export class Selection {
   private isRevealPending = false;
   /** The map does not move the track away from a panel that the operator has panned it under. */
   private hasPanned = false;
-  /** The selected track while the filter hides it. The stream then does not report its drop. */
-  private filteredId: string | null = null;
-  /** The same id, once the post has said that it lacks the track. */
-  private missingId: string | null = null;
+  /**
+   * The selected id while the stream cannot say what became of it. The stream omits the drop of a
+   * filtered track, and sends a merge into a filtered track as a drop.
+   */
+  private unexplainedId: string | null = null;
+  /** What the post has answered about that id. `primaryId` is null if it has no such track. */
+  private answer: { trackId: string; primaryId: string | null } | null = null;
 
   constructor(
     private readonly store: ViewStore,
@@ -74,20 +77,30 @@ export class Selection {
     this.hasPanned = true;
   }
 
-  async checkFilteredTrack(client: PostClient): Promise<void> {
-    const trackId = this.filteredId;
-    const isMissing =
-      trackId !== null && (await client.findTrack(trackId).catch(() => undefined)) === null;
-    this.missingId = isMissing ? trackId : null;
+  async checkAbsentTrack(client: PostClient): Promise<void> {
+    const trackId = this.unexplainedId;
+    if (trackId === null) return;
+    const track = await client.findTrack(trackId).catch(() => undefined);
+    if (track !== undefined && trackId === this.unexplainedId)
+      this.answer = { trackId, primaryId: track?.track_id ?? null };
+  }
+
+  private explainAbsence({ selectedId, absence, playback }: Scene): Scene["absence"] {
+    const cause = playback ? undefined : absence?.cause;
+    this.unexplainedId = cause === "filtered" || cause === "dropped" ? selectedId : null;
+    if (this.answer?.trackId !== this.unexplainedId) this.answer = null;
+    if (!this.answer) return cause === "dropped" ? { cause: "removed" } : absence;
+    const { primaryId } = this.answer;
+    if (primaryId === null) return cause === "filtered" ? { cause: "missing" } : absence;
+    return primaryId === selectedId ? absence : { cause: "merged", primaryId };
   }
 
   /** Requires a scene that was built for the current selection. */
   showScene(scene: Scene, shards: ShardEntry[], timeMillis: number): void {
     const { selectedId, selected } = scene;
     this.shownId = selected?.track.id ?? null;
-    this.filteredId = scene.absence?.cause === "filtered" ? selectedId : null;
-    const isMissing = this.filteredId !== null && this.filteredId === this.missingId;
-    const absence: Scene["absence"] = isMissing ? { cause: "missing" } : scene.absence;
+    const absence = this.explainAbsence(scene);
+    const isMissing = this.answer?.primaryId === null;
     const { filter, isFollowing } = this.store.state;
     const canBeFiltered =
       !isMissing &&

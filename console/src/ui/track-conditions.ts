@@ -1,10 +1,11 @@
 // The banners about alerts and unsaved reports. No DOM access.
 
+import { isTooOld } from "../api/outbox";
 import type { OutboxEntry, PostStatus } from "../api/types";
 import type { AlertSummary, Scene } from "../picture/messages";
 import type { Condition } from "./conditions";
-import { capitalizeText, formatCount, formatInteger, formatMgrs, formatPostNames } from "./format";
-import { describeAlerts, getQualifiers } from "./track-text";
+import { capitalizeText, formatCount, formatInteger, formatPostNames } from "./format";
+import { describeAlerts, describePosition, getQualifiers } from "./track-text";
 
 export function getAlertCondition(
   { alertCount, newestTracks, sinceMillis }: AlertSummary,
@@ -13,7 +14,7 @@ export function getAlertCondition(
   if (alertCount === 0) return null;
   const descriptions = newestTracks.map((track) => {
     const name = [...getQualifiers(track), track.label || track.id].join(" ");
-    return `${describeAlerts(track)}: ${name} at ${formatMgrs(track.latitude, track.longitude)}.`;
+    return `${describeAlerts(track)}: ${name} at ${describePosition(track)}.`;
   });
   const namedCount = newestTracks.flatMap(({ details }) => details.alerts ?? []).length;
   if (alertCount > namedCount)
@@ -54,9 +55,13 @@ export function getContactCondition({ contacts }: Scene, status: PostStatus): Co
 export function getOutboxCondition(entries: OutboxEntry[], status: PostStatus): Condition | null {
   if (entries.length === 0) return null;
   const refusedCount = entries.filter((entry) => entry.status === "refused").length;
-  const waitingCount = entries.length - refusedCount;
+  const tooOldCount = entries.filter(
+    (entry) => entry.status === "waiting" && isTooOld(entry, status),
+  ).length;
+  const waitingCount = entries.length - refusedCount - tooOldCount;
   const sentences = [
     refusedCount > 0 && `${formatCount(refusedCount, "voice report")} refused, and not saved.`,
+    tooOldCount > 0 && `${formatCount(tooOldCount, "voice report")} too old to be saved.`,
     waitingCount > 0 &&
       `${capitalizeText(status.post)} sends ${formatCount(waitingCount, "voice report")} when it can.`,
   ];

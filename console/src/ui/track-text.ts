@@ -21,9 +21,26 @@ import {
 const ALERT_NAMES = { emergency: "Emergency", evacuation: "CASEVAC", breach: "Geofence breach" };
 const TROOPS_IN_CONTACT_TYPE = "b-a-o-opn";
 const MAX_MARKING_LENGTH = 24;
+const FEDERATE_PREFIX = "federate:";
+const MARKING_SEPARATOR = " + ";
 
 function getAlertName({ kind, cot_type: cotType }: Alert): string {
   return cotType?.startsWith(TROOPS_IN_CONTACT_TYPE) ? "Troops in contact" : ALERT_NAMES[kind];
+}
+
+/** A device without a fix sends its alert from 0, 0, and states no accuracy. */
+export function hasFix({ latitude, longitude, quality, isActiveAlert }: TrackView): boolean {
+  return !isActiveAlert || latitude !== 0 || longitude !== 0 || quality.accuracy_m !== undefined;
+}
+
+/** Returns the track's MGRS reference, if it has one. */
+export function describePosition(track: TrackView): string {
+  return hasFix(track) ? formatMgrs(track.latitude, track.longitude) : "an unknown position";
+}
+
+/** Returns the track's qualifiers, its label or id, and its type. */
+export function describeTrack(track: TrackView): string {
+  return `${[...getQualifiers(track), track.label || track.id].join(" ")} (${describeType(track)})`;
 }
 
 /** Names each alert of the track, most severe first. */
@@ -47,8 +64,16 @@ export function getQualifiers({
   return [
     ...(details.exercise ? ["EXERCISE"] : []),
     ...(isLocal ? ["UNSAVED"] : []),
-    ...(details.marking ? [`[${truncateText(details.marking, MAX_MARKING_LENGTH)}]`] : []),
+    ...(details.marking ? [`[${truncateMarkings(details.marking)}]`] : []),
   ];
+}
+
+/** A long marking must not displace the others. */
+function truncateMarkings(text: string): string {
+  return text
+    .split(MARKING_SEPARATOR)
+    .map((marking) => truncateText(marking, MAX_MARKING_LENGTH))
+    .join(MARKING_SEPARATOR);
 }
 
 export function describeType(track: TrackView): string {
@@ -73,7 +98,7 @@ export function getMarks(track: TrackView): string[] {
     ...getQualifiers(track),
     ...getAlertMarks(track),
     track.ownerless && "NO OWNER",
-    track.details.conflicts && "CONFLICT",
+    (track.details.conflicts ?? findFederateDispute(track)) && "CONFLICT",
     track.details.undated && "UNDATED",
     track.details.withdrawn && "WITHDRAWN",
   ].filter((mark) => typeof mark === "string");
@@ -84,6 +109,7 @@ export function getNotes(track: TrackView, timeMillis: number): string[] {
   const { details, savedObservation: saved } = track;
   return [
     ...(details.alerts ?? []).map(describeAlert),
+    !hasFix(track) && "Its sender has no fix, so the symbol is not at its position.",
     track.isLocal &&
       `Local contact from ${details.source || "a sensor"}: not saved, so not in the shared picture.`,
     track.retainedFrom &&
@@ -99,7 +125,10 @@ export function getNotes(track: TrackView, timeMillis: number): string[] {
     Math.abs(track.latitude) > MAX_LATITUDE &&
       "It is nearer to the pole than the map reaches, and is drawn at the map's edge.",
     details.undated && "Its sensor states no time, so the position can be older than its age.",
-    ...(details.conflicts ?? []).map(describeConflict),
+    ...(details.conflicts ?? []).map((conflict) => `Conflict: ${describeClaim(conflict)}`),
+    ...(details.claims ?? []).map(
+      (claim) => (claim === findFederateDispute(track) ? "Conflict: " : "") + describeClaim(claim),
+    ),
     ...describeAmendments(track, timeMillis),
     describeReportedValues(details),
   ].filter((note) => typeof note === "string");
@@ -110,6 +139,7 @@ function describeAlert(alert: Alert): string {
   return [
     `${getAlertName(alert)} raised${alert.source ? ` by ${alert.source}` : ""}${time}.`,
     alert.unsaved && "It is not saved.",
+    alert.retainedFrom && `This console has kept it from ${capitalizeText(alert.retainedFrom)}.`,
     alert.order_uncertain &&
       "A cancellation may have come before or after it: check with the sender.",
   ]
@@ -117,7 +147,17 @@ function describeAlert(alert: Alert): string {
     .join(" ");
 }
 
-function describeConflict(conflict: Conflict): string {
+/** An amendment settles a conflict of the sensors, but not one with another cluster. */
+function findFederateDispute({ details, affiliation }: TrackView): Conflict | undefined {
+  return details.claims?.find(
+    (claim) =>
+      claim.source?.startsWith(FEDERATE_PREFIX) &&
+      claim.affiliation !== undefined &&
+      claim.affiliation !== AFFILIATIONS[affiliation],
+  );
+}
+
+function describeClaim(conflict: Conflict): string {
   const values = [
     formatName(conflict.affiliation ?? ""),
     conflict.domain,
@@ -128,7 +168,7 @@ function describeConflict(conflict: Conflict): string {
     conflict.squawk && `squawk ${conflict.squawk}`,
     conflict.icao_address && `ICAO address ${conflict.icao_address.toUpperCase()}`,
   ];
-  return `Conflict: ${conflict.source || "another sensor"} reports ${values.filter(Boolean).join(", ") || "another value"}.`;
+  return `${conflict.source || "another sensor"} reports ${values.filter(Boolean).join(", ") || "another value"}.`;
 }
 
 function describeReportedValues({
@@ -172,6 +212,8 @@ export function describeAbsence(absence: Absence, isFilterActive: boolean): stri
       return "Hidden by the filter.";
     case "merged":
       return `Merged into ${absence.primaryId}.`;
+    case "removed":
+      return "No longer shown under this id: it was dropped or merged.";
     case "dropped":
       return absence.wasAlert
         ? `The alert ended at ${formatTime(absence.timeMillis)}: it was cancelled or dropped.`

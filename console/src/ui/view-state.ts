@@ -12,6 +12,8 @@ export interface ViewState {
   /** Whether the map keeps the selected track in its centre. */
   isFollowing: boolean;
   showsCluster: boolean;
+  /** The time of the playback, or null for the live picture. */
+  playbackMillis: number | null;
 }
 
 export function parseViewState(fragment: string): ViewState {
@@ -32,6 +34,9 @@ export function parseViewState(fragment: string): ViewState {
     selectedId: parameters.get("track"),
     isFollowing: parameters.has("follow"),
     showsCluster: parameters.has("cluster"),
+    playbackMillis: /^\d{1,15}$/.test(parameters.get("at") ?? "")
+      ? Number(parameters.get("at"))
+      : null,
   };
 }
 
@@ -42,6 +47,7 @@ export function formatViewState({
   selectedId,
   isFollowing,
   showsCluster,
+  playbackMillis,
 }: ViewState): string {
   const sort = (query.descending ? "-" : "") + query.sortKey;
   const parameters = new URLSearchParams({
@@ -55,6 +61,7 @@ export function formatViewState({
     ...(selectedId && { track: selectedId }),
     ...(isFollowing && { follow: "1" }),
     ...(showsCluster && { cluster: "1" }),
+    ...(playbackMillis !== null && { at: String(playbackMillis) }),
   });
   return `#${parameters.toString().replaceAll("%2F", "/").replaceAll("%2C", ",")}`;
 }

@@ -67,6 +67,8 @@ test("an operator merges two tracks and separates them, and a viewer at another 
   await view.waitForListedIds(["pair:a"]);
 
   await view.page.click("#detail-aliases button");
+  await view.waitForText("#merge-text", /^Both tracks keep what was decided while they were one/);
+  await view.page.click("#merge-confirm");
 
   await viewer.waitForListedIds(["pair:a", "pair:b<i>"]);
   await viewer.waitForText("#detail-aliases", /^$/);
@@ -104,6 +106,12 @@ test("the console suggests the tracks that move together, but no member of a for
     () => view.page.locator("#duplicates li").count(),
     (count) => count === 1,
   );
+  await view.waitForText("#duplicates small", /^twin:a \(Unknown · air\), twin:b /);
+  for (const trackId of ["twin:a", "twin:b"]) {
+    await view.page.click("#duplicates button >> text=Show");
+    await view.waitForText("#detail-id", new RegExp(trackId));
+  }
+  assert.equal(await view.page.inputValue("#merge-first"), "", "Show chooses no track to merge");
   await view.page.click("#duplicates .merge-action");
 
   await view.waitForListedIds(["twin:a"]);

@@ -162,11 +162,61 @@ test("a restart of a cut-off post loses neither a local contact nor a waiting re
   await cluster.applyFault("kill", "merlin");
   await cluster.applyFault("restart", "merlin");
   await view.waitForText("#post-state", /Recovering/);
-  await view.waitForText(
-    '[data-condition="local_contacts"]',
-    /Reported to Merlin.* kept from Merlin/,
-  );
+  await view.waitForText('[data-condition="local_contacts"]', /Reported to Merlin/);
   await view.waitForListedIds([trackId, "kestrel/restart"]);
   await cluster.applyFault("heal");
   await waitUntil(() => cluster.getClient("osprey").findTrack(trackId), Boolean);
 });
+
+test("the second click of a double click does not cancel the next report", async () => {
+  const view = await fixture.openConsole("merlin", "search=DOUBLE");
+  await fixture.cluster.cutOffPosts("merlin");
+  const keptId = await queueVoiceReport(view, "DOUBLE-KEPT");
+  await queueVoiceReport(view, "DOUBLE-CANCELLED");
+  await view.page.click("#detail-close");
+  await view.getBanner("outbox").getByRole("button").click();
+  await view.waitForText("#outbox-entries", /^DOUBLE-CANCELLED.*DOUBLE-KEPT/);
+  await view.clickAgainAfterRowChange("#outbox-entries");
+  await view.waitForScenes();
+  await fixture.cluster.applyFault("heal");
+  await waitUntil(() => fixture.cluster.getClient("osprey").findTrack(keptId), Boolean);
+});
+
+test("a report that is too old is refused at once, and one that is saved elsewhere is not waiting", async () => {
+  const view = await fixture.openConsole("merlin", "cluster=1&search=ELSEWHERE");
+  await fixture.cluster.cutOffPosts("merlin");
+  await view.sendVoiceReport("OLD", 120);
+  await view.waitForText(".action-text", /^Refused: it is older than/);
+  await view.page.click("#manual-cancel");
+
+  await queueVoiceReport(view, "ELSEWHERE");
+  await view.moveToPost("osprey");
+  await view.waitForText("#detail-version:visible", /^[1-9]/);
+  await view.moveToPost("merlin");
+  await view.getBanner("outbox").getByRole("button").click();
+  await view.waitForText("#outbox li", /^ELSEWHERE.*already saved/);
+  assert.equal(await view.page.isVisible("#outbox li button"), false);
+});
+
+for (const isAnswering of [true, false]) {
+  test(`a missed cancellation holds after a move, while its post ${isAnswering ? "answers" : "is silent"}`, async () => {
+    const { cluster } = fixture;
+    const label = `MISSED-${String(isAnswering)}`;
+    const view = await fixture.openConsole("merlin", `cluster=1&search=${label}`);
+    const otherView = await fixture.openConsole("merlin", "");
+    await cluster.cutOffPosts("merlin");
+    const trackId = await queueVoiceReport(view, label);
+    await view.page.route(isAnswering ? "**/v1/outbox" : "**/v1/outbox{,/*}", (route) =>
+      route.abort(),
+    );
+    await cancelInOutbox(otherView, label);
+    await view.moveToPost("osprey");
+    if (isAnswering) await view.waitForText("#actions", /^$/);
+    else {
+      await view.waitForText(".action-text", /^Saved/);
+      await cluster.applyFault("heal");
+    }
+    await view.waitForText("#list-count", /^0 tracks/);
+    assert.equal(await cluster.getClient("osprey").findTrack(trackId), null);
+  });
+}

@@ -107,3 +107,62 @@ test("a track shows each of its alerts, most severe first", async () => {
   await view.waitForText("#detail-notes", /^Emergency raised .*CASEVAC raised /);
   assert.match(await view.getText('[data-track-id="both:1"] .id'), /^EMERGENCY · CASEVAC/);
 });
+
+test("the panel names both sides of a conflict, also under an amendment", async () => {
+  const reportAffiliation = async (affiliation: string) => {
+    const token = await fixture.cluster.issueToken(`${affiliation}-sensor`, "sensor");
+    const report = { track_id: "sides:1", observed_at: Date.now(), lat: 54, lon: 19, affiliation };
+    await fixture.cluster.submitReports("osprey", [report], token);
+  };
+  await reportAffiliation("friend");
+  await reportAffiliation("hostile");
+  const view = await fixture.openConsole("osprey", "track=sides:1");
+  await view.waitForText(
+    "#detail-notes",
+    /hostile-sensor reports hostile.*friend-sensor reports friend/,
+  );
+  await view.page.selectOption("#amend-affiliation", "friend");
+  await view.page.click("#amend-form .primary");
+  await view.waitForText("#detail-notes", /hostile-sensor reports hostile.*Affiliation amended/);
+});
+
+test("a label cannot reverse an alert's grid reference, and an alert without a fix has none", async (context) => {
+  const trackIds = ["reversed:1", "unlocated:1"];
+  context.after(async () => {
+    for (const id of trackIds) await fixture.cluster.saveChange("osprey", id, { method: "DELETE" });
+  });
+  await fixture.saveTracks(
+    { track_id: trackIds[0], label: "AB\u202eCD", cot_type: "b-a-o-tbl" },
+    { track_id: trackIds[1], lat: 0, lon: 0, cot_type: "b-a-o-tbl" },
+  );
+  const view = await fixture.openConsole("osprey", "");
+  await view.waitForText('[data-condition="alerts"]', /ABCD at 34U/);
+  await view.waitForText('[data-condition="alerts"]', /unlocated:1 at an unknown position/);
+});
+
+test("in a low window, banners and cards leave room for an emergency's facts and for a form", async (context) => {
+  await fixture.saveTracks({ track_id: "low:1", cot_type: "b-a-o-tbl" });
+  await fixture.saveTracks({ track_id: "low:2", cot_type: "b-a-o-tbl", exercise: true });
+  context.after(async () => {
+    for (const id of ["low:1", "low:2"])
+      await fixture.cluster.saveChange("osprey", id, { method: "DELETE" });
+  });
+  const view = await fixture.openConsole("osprey", "track=low:1");
+  await view.page.route("**/v1/tracks/*", (route) => route.abort());
+  for (const label of ["FIRST", "SECOND"]) await view.amendLabel(label);
+  await view.waitForText("#actions", /Unknown.*Unknown/);
+  await view.page.setViewportSize({ width: 1366, height: 650 });
+  const waitUntilUncovered = (id: string) =>
+    waitUntil(
+      () =>
+        view.page.locator(`#${id}`).evaluate((element) => {
+          const { x, y, width, height } = element.getBoundingClientRect();
+          return document.elementFromPoint(x + width / 2, y + height / 2)?.id;
+        }),
+      (topId) => topId === id,
+    );
+  await waitUntilUncovered("detail-mgrs");
+  await view.page.click("#cluster-toggle");
+  await view.page.click("#manual-open");
+  await waitUntilUncovered("manual-position");
+});

@@ -82,6 +82,29 @@ export class ClusterFixture {
     );
   }
 
+  /** Waits for the next whole second of cluster time, and returns it. */
+  async waitForNextSecond(): Promise<number> {
+    const client = this.cluster.getClient("osprey");
+    const timeMillis = (Math.floor((await client.getStatus()).time / 1000) + 1) * 1000;
+    await waitUntil(
+      () => client.getStatus(),
+      ({ time }) => time > timeMillis + 100,
+    );
+    return timeMillis;
+  }
+
+  /** Saves a track, and returns once `postName` has recorded it. */
+  async recordTrack(
+    fields: { track_id: string; lat: number } & Record<string, unknown>,
+    postName = "osprey",
+  ): Promise<void> {
+    await this.saveTracks(fields);
+    await waitUntil(
+      () => this.cluster.getClient(postName).getVersions(fields.track_id, 0),
+      (versions) => Math.abs((versions.at(-1)?.lat ?? NaN) - fields.lat) < 1e-6,
+    );
+  }
+
   async openUrl(url: string): Promise<ConsolePage> {
     const page = await ConsolePage.open(this.browser, url);
     this.pages.push(page);
@@ -93,7 +116,7 @@ export class ClusterFixture {
     const page = await this.openUrl(
       `${this.cluster.getClient(postName).url}/#token=${this.cluster.token}&${view}`,
     );
-    await page.waitForText("#post-state", /Live/);
+    await page.waitForText("#post-state", /Live|Playback/);
     return page;
   }
 }

@@ -144,6 +144,40 @@ export class ConsolePage {
     await this.page.click("#amend-form .primary");
   }
 
+  async startPlayback(timeMillis: number): Promise<void> {
+    await this.waitForScenes();
+    await this.page.click("#playback-toggle");
+    await this.page.fill("#playback-slider", String(timeMillis));
+  }
+
+  /** Whether the annotations have the trail's colour at a position. */
+  async hasTrailAt(latitude: number, longitude: number): Promise<boolean> {
+    const { x, y } = await this.getPagePosition(latitude, longitude);
+    const map = await this.getBox("#map-surface");
+    const fractions = [(x - map.x) / map.width, (y - map.y) / map.height] as const;
+    return (await this.getPixel("annotation-canvas", ...fractions)) === "#ffffff";
+  }
+
+  async waitForTrailAt(latitude: number, longitude: number): Promise<void> {
+    await waitUntil(() => this.hasTrailAt(latitude, longitude), Boolean);
+  }
+
+  /** Clicks the first button of the list, and its position again as soon as its row has changed. */
+  async clickAgainAfterRowChange(listSelector: string): Promise<void> {
+    const button = this.page.locator(`${listSelector} button`).first();
+    await button.click({ trial: true });
+    await button.evaluate(async (element: HTMLElement) => {
+      const { x, y, width, height } = element.getBoundingClientRect();
+      const list = element.closest("ul") as HTMLElement;
+      const rowChange = new Promise((resolve) =>
+        new MutationObserver(resolve).observe(list, { childList: true }),
+      );
+      element.click();
+      await rowChange;
+      (document.elementFromPoint(x + width / 2, y + height / 2) as HTMLElement).click();
+    });
+  }
+
   /** Opens the form for a new track, and sends a voice report at 54°N 19°E. */
   async sendVoiceReport(label: string, minutesAgo = 0): Promise<void> {
     await this.page.click("#manual-open");

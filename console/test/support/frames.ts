@@ -122,7 +122,7 @@ export function filterTracks(
     timeMillis: 0,
     staleAfterMillis: [60_000, 15_000, 60_000, 180_000],
     isOrderHeld: false,
-    measuredIds: [],
+    watchedIds: [],
     ownerlessShards: [],
     viewport: { x: 0.5, y: 0.5, zoom: 8, width: 1000, height: 800 },
     firstRowIndex: 0,

@@ -1,5 +1,7 @@
 import { execFile } from "node:child_process";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { once } from "node:events";
+import { appendFile, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { connect, createServer, type AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -26,6 +28,8 @@ export interface LabOptions {
   network?: "tls" | "plain";
   /** Gives each post of a `network` a second bearer with this rate. */
   backupLinkKbps?: number;
+  /** Adds the post "radio" with this rate to a `network`. */
+  radioLinkKbps?: number;
   /** The `standby_count` of a `network`. */
   standbyCount?: number;
 }
@@ -40,7 +44,7 @@ export class LabCluster {
   ) {}
 
   static async start(options: LabOptions): Promise<LabCluster> {
-    const { postCount = 3, network, backupLinkKbps, standbyCount = 2 } = options;
+    const { postCount = 3, network, backupLinkKbps, radioLinkKbps, standbyCount = 2 } = options;
     const directory = await mkdtemp(join(tmpdir(), "trackpicture-console-"));
     if (network) {
       const scenarioPath = `${directory}.toml`;
@@ -48,6 +52,10 @@ export class LabCluster {
         scenarioPath,
         `format_version = 1\nstandby_count = ${standbyCount}\ntls = ${String(network === "tls")}\n[[posts]]\ncount = ${postCount}\nlink_kbps = 10000\n${backupLinkKbps ? `backup_link_kbps = ${backupLinkKbps}\n` : ""}`,
       );
+      if (radioLinkKbps) {
+        const table = `[[posts]]\nnames = ["radio"]\nlink_kbps = ${radioLinkKbps}\ndelay_ms = 150\n`;
+        await appendFile(scenarioPath, table);
+      }
       await runLabCommand(directory, "up", "--scenario", scenarioPath).finally(() =>
         rm(scenarioPath),
       );
@@ -106,6 +114,33 @@ export class LabCluster {
         state === "cut_off" &&
         posts.every(({ name, reachable }) => !reachable || postNames.includes(name)),
     );
+  }
+
+  /** Restarts `postName` with a TCP feed, and returns a function that sends one message to it. */
+  async addFeed(
+    postName: string,
+    protocol: "cot" | "asterix",
+  ): Promise<(message: string | Uint8Array) => Promise<void>> {
+    const host = new URL(this.getClient(postName).url).hostname;
+    const server = createServer().listen(0, "127.0.0.1");
+    await once(server, "listening");
+    const { port } = server.address() as AddressInfo;
+    await this.applyFault("kill", postName);
+    await appendFile(
+      join(this.directory, "config", "posts", postName, "post.toml"),
+      `\n[[feeds]]\nname = "${protocol}-feed"\nprotocol = "${protocol}"\nlisten_tcp = "${host}:${port}"\nsource = "host"\n`,
+    );
+    server.close();
+    await this.applyFault("restart", postName);
+    await this.waitUntilHealthy();
+    const sendMessage = (message: string | Uint8Array) =>
+      once(connect(port, host).end(message).resume(), "close").then(
+        () => true,
+        () => false,
+      );
+    return async (message) => {
+      await waitUntil(() => sendMessage(message), Boolean);
+    };
   }
 
   async runAdminCommand(...parameters: string[]): Promise<void> {

@@ -69,28 +69,6 @@ test("an unsaved alert stays on a saved track with a later position", () => {
   assert.equal(createScene(picture).realAlerts.alertCount, 1);
 });
 
-test("the banner of an unsaved alert keeps its position when that is detached", () => {
-  const picture = createPicture([{ observedAt: 4000, latitude: 0.4 }]);
-  picture.localLayer.setContact({
-    ...CONTACT,
-    known: true,
-    detached: true,
-    alerts: [{ kind: "emergency", unsaved: true }],
-  });
-  assert.equal(createScene(picture).realAlerts.newestTracks[0].latitude, 0.5);
-});
-
-test("a detached position is a mark beside the saved track", () => {
-  const picture = createPicture([{ label: "SAVED" }]);
-  picture.localLayer.setContact({ ...CONTACT, known: true, detached: true });
-  assert.deepEqual(getSymbol(picture), ["SAVED", 0, false]);
-  assert.deepEqual(
-    createScene(picture).detachedMarks.map(({ name }) => name),
-    ["SAVED"],
-  );
-  assert.deepEqual(createScene(picture, "domain=sea").detachedMarks, []);
-});
-
 test("a contact from before a drop is hidden, and a later one keeps the amendment", () => {
   const picture = createPicture([{ label: "AMENDED", details: { amended_at: 100 } }]);
   applyRecords(picture, encodeRemoval("drop", 2, 0, { droppedAtMillis: 6000 }));
@@ -131,4 +109,35 @@ test("an id keeps its held row while its contact comes and goes", () => {
   assert.deepEqual(getRows(2000), ["t0,true,true", "t1,false,true"]);
   picture.localLayer.endContact("t0");
   assert.deepEqual(getRows(4000), ["t0,false,true", "t1,false,true"]);
+});
+
+function createRetainedAlert(): Picture {
+  const picture = createPicture([{ observedAt: 4000 }]);
+  const alerts = [{ kind: "emergency", alerted_at: 5000, unsaved: true } as const];
+  picture.localLayer.setContact({ ...CONTACT, known: true, alerts });
+  picture.localLayer.retainContacts("merlin");
+  return picture;
+}
+
+test("a retained alert outlasts the contacts of another post, and a drop that did not show it", () => {
+  const picture = createRetainedAlert();
+  picture.localLayer.setContact({ ...CONTACT, known: true, observed_at: 6000 });
+  assert.equal(createScene(picture).realAlerts.alertCount, 1);
+  picture.localLayer.endContact("t0");
+  applyRecords(picture, encodeRemoval("drop", 2, 0, { droppedAtMillis: 7000 }));
+  assert.deepEqual(createScene(picture).contacts.retainedAlerts, [
+    { trackId: "t0", kind: "emergency", post: "merlin" },
+  ]);
+  picture.localLayer.dropRetainedContact("t0", 8000);
+  assert.equal(getSymbol(picture), null);
+});
+
+test("a retained alert that has been saved ends with the saved one", () => {
+  const picture = createRetainedAlert();
+  const fields = { id: "t0", observedAt: 4000 };
+  const details = { alerts: [{ kind: "emergency" } as const] };
+  applyRecords(picture, encodeTrack({ ...fields, previousVersion: 1, version: 2, details }));
+  assert.equal(createScene(picture).realAlerts.alertCount, 1);
+  applyRecords(picture, encodeTrack({ ...fields, previousVersion: 2, version: 3 }));
+  assert.equal(createScene(picture).realAlerts.alertCount, 0);
 });

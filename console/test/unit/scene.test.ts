@@ -7,6 +7,7 @@ import { buildGeometry } from "../../src/picture/map-geometry";
 import type { Picture } from "../../src/picture/picture";
 import { AGEING, FRESH, STALE } from "../../src/picture/track-age";
 import { TrackList } from "../../src/picture/track-list";
+import { getMarks } from "../../src/ui/track-text";
 import {
   applyRecords,
   createPicture,
@@ -224,4 +225,30 @@ test("a label is on the side of its symbol that the leader leaves free", () => {
       buildGeometry(filterTracks(createPicture([{ speed: 250, course }]))).labels[0].offsetPixels,
     );
   assert.deepEqual([0, 80, 90, 100, 180, 270].map(getSide), [1, -1, -1, -1, 1, 1]);
+});
+
+test("an alias that another post still sends is hidden until its primary no longer lists it", () => {
+  const picture = createPicture([{ details: { merged_ids: ["t1"] } }, {}]);
+  assert.deepEqual(listIds(picture, ""), ["t0"]);
+  assert.deepEqual(createScene(picture, "track=t1").absence, { cause: "merged", primaryId: "t0" });
+  applyRecords(picture, encodeTrack({ id: "t0", previousVersion: 1, version: 2 }));
+  assert.deepEqual(listIds(picture, ""), ["t0", "t1"]);
+});
+
+test("a separation returns a track to its own, earlier position", () => {
+  const picture = createPicture([
+    { observedAt: 9000, latitude: 9, details: { merged_ids: ["u"] } },
+  ]);
+  const fields = { id: "t0", previousVersion: 1, version: 2, observedAt: 1000, latitude: 1 };
+  const { selected } = createScene(applyRecords(picture, encodeTrack(fields)), "track=t0");
+  assert.deepEqual([selected?.track.latitude, selected?.trail.length], [1, 1]);
+});
+
+test("each of several markings is shown, and a federate's opposite amendment is a conflict", () => {
+  const details = {
+    marking: "SECRET RELEASABLE TO THE BRIGADE + RESTRICTED",
+    claims: [{ source: "federate:bravo", affiliation: "hostile" } as const],
+  };
+  const [track] = createScene(createPicture([{ details }])).list.rows;
+  assert.deepEqual(getMarks(track), ["[SECRET RELEASABLE TO TH… + RESTRICTED]", "CONFLICT"]);
 });

@@ -137,7 +137,8 @@ final class Candidate {
     Attributes others = other.track.attributes();
     return contradicts(own.getShownLabel(), others.getShownLabel(), "")
         || contradicts(own.values().squawk(), others.values().squawk(), "")
-        || contradicts(own.getShownAffiliation(), others.getShownAffiliation(), Affiliation.UNKNOWN);
+        || contradicts(
+            own.getShownAffiliation(), others.getShownAffiliation(), Affiliation.UNKNOWN);
   }
 
   /** An aircraft has one transponder, so it never has two call signs and two squawks. */
