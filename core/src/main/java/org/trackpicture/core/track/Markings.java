@@ -1,12 +1,13 @@
 package org.trackpicture.core.track;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.Claim;
 import org.trackpicture.core.facts.SourceFacts;
@@ -21,7 +22,6 @@ import org.trackpicture.core.facts.TrackFacts;
 public record Markings(List<String> markings, boolean isExercise) {
   private static final Markings NONE = new Markings(List.of(), false);
   private static final String SEPARATOR = " + ";
-  private static final Pattern SEPARATOR_PATTERN = Pattern.compile(SEPARATOR, Pattern.LITERAL);
 
   /** In descending order. The empty text stands for a marking without a known classification. */
   private static final List<String> LEVELS =
@@ -59,8 +59,7 @@ public record Markings(List<String> markings, boolean isExercise) {
    */
   public static Markings parseMarkings(Set<String> texts) {
     return new Markings(
-        sortMarkings(
-            texts.stream().flatMap(SEPARATOR_PATTERN::splitAsStream).collect(Collectors.toSet())),
+        sortMarkings(texts.stream().flatMap(Markings::splitMarking).collect(Collectors.toSet())),
         false);
   }
 
@@ -78,12 +77,16 @@ public record Markings(List<String> markings, boolean isExercise) {
     return stated.size() <= 1
         ? List.copyOf(stated)
         : stated.stream()
-            .flatMap(SEPARATOR_PATTERN::splitAsStream)
+            .flatMap(Markings::splitMarking)
             .distinct()
             .sorted(
                 Comparator.comparingInt(Markings::getLevelIndex)
                     .thenComparing(Comparator.naturalOrder()))
             .toList();
+  }
+
+  private static Stream<String> splitMarking(String marking) {
+    return Arrays.stream(marking.split(" \\+ ", -1));
   }
 
   private static int getLevelIndex(String marking) {
