@@ -39,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.client.Report;
 import org.trackpicture.client.TrackPictureClient;
 import org.trackpicture.server.report.ColumnMapping;
 import org.trackpicture.server.report.SensorReport;
@@ -170,6 +171,72 @@ class FeedRunTest {
     retryMillis = 10_000;
     submitFiles(0, writeFile("a.csv", table.toString()));
     assertThat(savedReports).hasSize(28_800);
+  }
+
+  @Test
+  void failingTracksDelayNoOtherTrackAndKeepTheirOrder() throws Exception {
+    unreachableLatitude = 0;
+    FeedSummary summary = new FeedSummary();
+    OrderedSubmitter submitter = new OrderedSubmitter(createClient(), summary, 3_600_000);
+    List<Long> countsAtOperation = new CopyOnWriteArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      String trackId = "failing" + index;
+      submitter.submitReport(new Report(trackId, 1, 0, 18));
+      submitter.submitOperation(
+          trackId,
+          client -> {
+            countsAtOperation.add(
+                savedReports.stream()
+                    .filter(report -> report.path("track_id").asText().equals(trackId))
+                    .count());
+            return null;
+          });
+      submitter.submitReport(new Report(trackId, 2, 1, 18));
+      submitter.submitReport(new Report("reachable" + index, 1, 2, 18));
+    }
+
+    Awaitility.await().atMost(Duration.ofSeconds(30)).until(() -> savedReports.size() >= 100);
+    assertThat(getLatitudesByTime()).containsOnly(2);
+    unreachableLatitude = -1;
+    submitter.finishSubmission();
+
+    assertThat(summary.getResultCount()).isEqualTo(300);
+    assertThat(summary.hasFailures()).isFalse();
+    assertThat(countsAtOperation).hasSize(100).containsOnly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t-x-d-d", "b-a-o-can"})
+  void invalidOperationIsOneRefusal(String type) throws Exception {
+    server.createContext(
+        "/v1/withdrawals",
+        exchange -> {
+          exchange.sendResponseHeaders(400, -1);
+          exchange.close();
+        });
+    String event =
+        "<event version='2.0' uid='a' type='%s' time='%s' start='%<s' stale='2026-05-02T10:00:00Z'><point lat='1' lon='18'/><detail><link uid='a' relation='none' type='none'/></detail></event>";
+    String log =
+        event.formatted(type, "0001-01-01T00:00:00Z") + event.formatted("a-f-G", "2026-05-01T10:00:00Z");
+
+    assertThat(submitFiles(0, writeFile("log", log))).isFalse();
+    assertThat(savedReports).hasSize(1);
+  }
+
+  @Test
+  void overloadBeforeTheFirstResultIsRetried() throws Exception {
+    unavailableAfterCount = 0;
+    unavailableCount.set(2);
+    assertThat(submitFiles(0, writeTable("a.csv", "1"))).isTrue();
+  }
+
+  @Test
+  void errorThatOutlastsTheRetryPeriodEndsTheRun() throws Exception {
+    unavailableAfterCount = 0;
+    unavailableCount.set(Integer.MAX_VALUE);
+    retryMillis = 0;
+    Path file = writeTable("a.csv", "1");
+    assertThatThrownBy(() -> submitFiles(0, file)).hasMessageContaining("503");
   }
 
   @Test
@@ -454,17 +521,19 @@ class FeedRunTest {
     exchange.close();
   }
 
-  private boolean submitFiles(double speed, Path... files)
-      throws IOException, InterruptedException {
-    TrackPictureClient client =
-        TrackPictureClient.builder()
+  private TrackPictureClient createClient() throws IOException {
+    return TrackPictureClient.builder()
             .urls(List.of(URI.create("http://localhost:" + server.getAddress().getPort())))
             .token("token")
             .build();
+  }
+
+  private boolean submitFiles(double speed, Path... files)
+      throws IOException, InterruptedException {
     FeedFileReader reader =
         new FeedFileReader(
             null, StandardCharsets.UTF_8, new TimeParser(ZoneOffset.UTC, null), ColumnMapping.NONE);
-    return new FeedRun(client, retryMillis).submitFiles(List.of(files), reader, "", speed);
+    return new FeedRun(createClient(), retryMillis).submitFiles(List.of(files), reader, "", speed);
   }
 
   private List<Integer> getLatitudesByTime() {
