@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.client.Removal;
 import org.trackpicture.client.Track;
 
 /** One line of {@code watch} for a track. */
@@ -19,13 +20,14 @@ final class TrackText {
   static String formatTrack(Track track) {
     return String.format(
             Locale.ROOT,
-            "%-20s v%-6d %-7s %-7s %9.5f %10.5f %8s %8s %7s  age %5.1f s%s  %s",
+            "%-20s v%-6d %-7s %-7s %20s %8s %8s %7s  age %5.1f s%s  %s",
             track.trackId(),
             track.version(),
             track.domain(),
             track.affiliation(),
-            track.lat(),
-            track.lon(),
+            track.noFix()
+                ? "no fix"
+                : String.format(Locale.ROOT, "%9.5f %10.5f", track.lat(), track.lon()),
             formatQuantity(track.altM(), " m"),
             formatQuantity(track.speedMps(), " m/s"),
             formatQuantity(track.courseDeg(), " deg"),
@@ -33,6 +35,25 @@ final class TrackText {
             listFlags(track).stream().map(flag -> " " + flag).collect(Collectors.joining()),
             Objects.requireNonNullElse(track.label(), ""))
         .stripTrailing();
+  }
+
+  static String formatRemoval(Removal removal) {
+    return String.format(
+        Locale.ROOT, "%-20s v%-6d %s", removal.trackId(), removal.version(), formatCause(removal));
+  }
+
+  private static String formatCause(Removal removal) {
+    if (removal.mergedInto() != null) {
+      return "merged into " + removal.mergedInto();
+    }
+    if (removal.unsharedBy() != null) {
+      return "no longer shared by " + removal.unsharedBy();
+    }
+    if (removal.missed()) {
+      return (removal.dropped() ? "dropped" : "dropped or left the filter")
+          + " during a reconnection";
+    }
+    return removal.expired() ? "expired" : removal.dropped() ? "dropped" : "left the filter";
   }
 
   private static List<String> listFlags(Track track) {
@@ -55,6 +76,9 @@ final class TrackText {
     for (Track.Alert alert : track.alerts()) {
       flags.add(
           "[ALERT " + alert.cotType() + (alert.orderUncertain() ? ", may be cancelled]" : "]"));
+    }
+    if (track.unsharedBy() != null) {
+      flags.add("[an alert is no longer shared by " + track.unsharedBy() + "]");
     }
     track.conflicts().forEach(conflict -> flags.add(formatConflict(conflict)));
     if (track.validS() != null) {

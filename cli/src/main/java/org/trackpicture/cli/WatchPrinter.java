@@ -10,11 +10,11 @@ import java.net.URI;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import org.trackpicture.client.Json;
 import org.trackpicture.client.PictureObserver;
 import org.trackpicture.client.PictureSnapshot;
+import org.trackpicture.client.Removal;
 import org.trackpicture.client.Track;
 
 /**
@@ -47,7 +47,7 @@ final class WatchPrinter implements PictureObserver {
       ObjectNode message = createMessage("update").setAll(Json.convertToTree(track));
       message.put("previous_version", previousVersion);
       printLine(
-          (track.version() == previousVersion + 1 ? message : message.put("compacted", true))
+          (track.version() <= previousVersion + 1 ? message : message.put("compacted", true))
               .toString());
     } else {
       printLine(TrackText.formatTrack(track));
@@ -55,19 +55,13 @@ final class WatchPrinter implements PictureObserver {
   }
 
   @Override
-  public void onRemoval(String trackId, long version, boolean dropped) {
+  public void onRemoval(Removal removal) {
     printLine(
         json
-            ? createMessage(dropped ? "drop" : "leave")
-                .put("track_id", trackId)
-                .put("version", version)
+            ? createMessage(removal.dropped() ? "drop" : "leave")
+                .setAll(Json.convertToTree(removal).<ObjectNode>without("dropped"))
                 .toString()
-            : String.format(
-                Locale.ROOT,
-                "%-20s v%-6d %s",
-                trackId,
-                version,
-                dropped ? "dropped" : "left the filter"));
+            : TrackText.formatRemoval(removal));
   }
 
   @Override

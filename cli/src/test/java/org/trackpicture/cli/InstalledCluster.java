@@ -92,8 +92,12 @@ final class InstalledCluster {
   }
 
   TrackPictureClient createClient(String postName) throws IOException {
+    return createClient(List.of(getUrl(postName)));
+  }
+
+  TrackPictureClient createClient(List<URI> urls) throws IOException {
     return TrackPictureClient.builder()
-        .urls(List.of(getUrl(postName)))
+        .urls(urls)
         .caFile(clusterDirectory.resolve("ca.pem"))
         .token(Files.readString(clusterDirectory.resolve("clients/operator.token")))
         .build();

@@ -10,10 +10,16 @@ import java.io.StringWriter;
 import java.net.URI;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.client.PictureSnapshot;
+import org.trackpicture.client.Removal;
 import org.trackpicture.client.Track;
 
 class WatchPrinterTest {
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
   private final StringWriter output = new StringWriter();
   private final StringWriter notices = new StringWriter();
   private final WatchPrinter printer =
@@ -29,6 +35,42 @@ class WatchPrinterTest {
         .contains("ALARM https://merlin:8443 is cut off", "33000 ms behind");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      false |                        | left the filter
+      true  | ,"dropped_at":9        | dropped
+      true  | ,"expired":true        | expired
+      true  | ,"merged_into":"0"     | merged into 0
+      true  | ,"unshared_by":"north" | no longer shared by north
+      true  | ,"missed":true         | dropped during a reconnection
+      false | ,"missed":true         | dropped or left the filter during a reconnection
+      """)
+  void removalStatesItsCause(boolean dropped, String cause, String expectedText)
+      throws IOException {
+    String members = "\"track_id\":\"a\",\"version\":7" + (cause == null ? "" : cause) + "}";
+    Removal removal = MAPPER.readValue("{\"dropped\":" + dropped + "," + members, Removal.class);
+    printer.onRemoval(removal);
+    new WatchPrinter(true, new PrintWriter(output), new PrintWriter(notices)).onRemoval(removal);
+    assertThat(output.toString().lines())
+        .containsExactly(
+            "a                    v7      " + expectedText,
+            "{\"type\":\"" + (dropped ? "drop" : "leave") + "\"," + members);
+  }
+
+  @Test
+  void lineHasNoPositionWithoutAFixAndNamesAnUnsharedAlert() throws IOException {
+    printer.onUpdate(
+        MAPPER.readValue(
+            "{\"track_id\":\"a\",\"no_fix\":true,\"unshared_by\":\"north\"}", Track.class),
+        0);
+    assertThat(output.toString())
+        .contains("no fix", "[an alert is no longer shared by north]")
+        .doesNotContain("0.00000");
+  }
+
   @Test
   void lineShowsAlertConflictValidityAndAmendment() throws IOException {
     String json =
@@ -39,11 +81,7 @@ class WatchPrinterTest {
          {"kind":"breach","cot_type":"b-a-g","order_uncertain":true}],
          "conflicts":[{"source":"radar-2","affiliation":"hostile"}]}
         """;
-    printer.onUpdate(
-        new ObjectMapper()
-            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .readValue(json, Track.class),
-        0);
+    printer.onUpdate(MAPPER.readValue(json, Track.class), 0);
     assertThat(output.toString())
         .endsWith(
             " EXERCISE [marking SECRET] [ALERT b-a-o-tbl] [ALERT b-a-g, may be cancelled]"

@@ -30,6 +30,6 @@ public final class ApiException extends IOException {
 
   /** Returns whether the post refused the request before it could have any effect. */
   boolean hadNoEffect() {
-    return statusCode < 500 || statusCode == 503;
+    return statusCode < 500 || statusCode == 503 || statusCode == 507;
   }
 }

@@ -1,6 +1,7 @@
 package org.trackpicture.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Collections;
@@ -56,6 +57,7 @@ final class ClientPicture {
   private final DecisionClock decisionClock;
   private final ReadHistory history;
   private final Filter filter;
+  private final FilterMatcher matcher;
   private final Map<String, Track> tracksById = new ConcurrentHashMap<>();
   private final Map<String, Versions> versionsById = new HashMap<>();
 
@@ -80,6 +82,7 @@ final class ClientPicture {
       PictureObserver observer, DecisionClock decisionClock, ReadHistory history, Filter filter) {
     this.history = history;
     this.filter = filter;
+    matcher = new FilterMatcher(filter);
     this.decisionClock = decisionClock;
     this.observer = observer;
   }
@@ -150,7 +153,7 @@ final class ClientPicture {
               Math.max(versions.omittedAtMillis, track.observedAt() + track.ageMs() + 1);
         }
         newest
-            .filter(state -> state.equals(track) || new FilterMatcher(filter).matchesTrack(state))
+            .filter(state -> state.equals(track) || matcher.matchesTrack(state))
             .ifPresent(state -> addTrack(state, versions));
       }
     }
@@ -204,7 +207,8 @@ final class ClientPicture {
     if (alias != null && versions.streamed != 0) {
       deferredTracksById.put(aliasId, alias);
     }
-    removeTrack(aliasId, versions, null);
+    removeTrack(
+        Removal.createMissed(aliasId, versions.highest, true, primary.trackId()), versions, null);
   }
 
   private void releaseAlias(String aliasId) {
@@ -232,7 +236,8 @@ final class ClientPicture {
     }
     if (version >= versions.highest) {
       versions.highest = version;
-      removeTrack(trackId, versions, drop);
+      ObjectNode members = message.<ObjectNode>deepCopy().put("dropped", dropped);
+      removeTrack(Json.MAPPER.treeToValue(members, Removal.class), versions, drop);
     } else {
       hasUnstreamedTracks = true;
     }
@@ -288,7 +293,9 @@ final class ClientPicture {
                 && isShardComplete(versions)) {
               versions.omittedAtMillis = clusterTimeMillis;
               history.recordStreamedLeave(trackId, versions.highest, filter, post);
-              removeTrack(trackId, versions, null);
+              boolean isDropped = matcher.matchesEveryState(trackId);
+              removeTrack(
+                  Removal.createMissed(trackId, versions.highest, isDropped, null), versions, null);
             }
           });
     }
@@ -311,8 +318,8 @@ final class ClientPicture {
         : !incompleteShards.contains(versions.shard);
   }
 
-  private void removeTrack(String trackId, Versions versions, @Nullable Drop drop) {
-    Track removed = tracksById.remove(trackId);
+  private void removeTrack(Removal removal, Versions versions, @Nullable Drop drop) {
+    Track removed = tracksById.remove(removal.trackId());
     if (drop != null || removed != null) {
       versions.drop = drop;
       versions.dropConnectionNumber = connectionNumber;
@@ -320,7 +327,7 @@ final class ClientPicture {
     if (removed != null) {
       versions.removed = removed;
       versions.changedAtMillis = clusterTimeMillis;
-      observer.onRemoval(trackId, versions.highest, drop != null);
+      observer.onRemoval(removal);
     }
   }
 }

@@ -5,16 +5,26 @@ import java.io.IOException;
 import java.net.URI;
 
 /**
- * Receives the changes of a {@link TrackStream}, on the stream's thread. A track's version and
- * observation time never decrease, also across reconnections and posts. A slow observer gets
- * compacted steps.
+ * Receives the changes of a {@link TrackStream}, on the stream's thread. A track's version never
+ * decreases, also across reconnections and posts. Its observation time decreases only when a merge
+ * ends. A slow observer gets compacted steps.
  */
 public interface PictureObserver {
-  /** {@code previousVersion} is the version that the observer holds, or 0. */
+  /**
+   * {@code previousVersion} is the version that the observer holds, or 0. It is the track's version
+   * if only {@link Track#unconfirmed} has changed.
+   */
   void onUpdate(Track track, long previousVersion);
 
+  /** The stream no longer has the track. */
+  default void onRemoval(Removal removal) {
+    boolean hasVanished = removal.missed() && removal.mergedInto() == null;
+    onRemoval(removal.trackId(), removal.version(), removal.dropped() && !hasVanished);
+  }
+
   /**
-   * The track was {@code dropped}, or else it left the filter or vanished during a reconnection.
+   * The track was {@code dropped}, or else it left the filter or vanished during a reconnection. An
+   * observer that overrides {@link #onRemoval(Removal)} does not get this call.
    */
   default void onRemoval(String trackId, long version, boolean dropped) {}
 

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /**
  * Sends requests to the current post, moves to the next post when that one fails, and reads the
@@ -74,14 +75,19 @@ final class PostConnector {
    * read is sent to another post after it may have reached one.
    */
   Response<byte[]> sendWithFailover(Call call) throws IOException {
+    return sendWithFailover(call, url -> {});
+  }
+
+  /** Before an exception, {@code onDoubt} gets the post at which the call can take effect. */
+  Response<byte[]> sendWithFailover(Call call, Consumer<URI> onDoubt) throws IOException {
     if (!call.isRead()) {
       selectFirstPost();
     }
-    return sendPreferringCaughtUpPost(call);
+    return sendPreferringCaughtUpPost(call, onDoubt);
   }
 
   JsonNode readStatus() throws IOException {
-    return applyStatus(sendToAnyPost(STATUS_CALL));
+    return applyStatus(sendToAnyPost(STATUS_CALL, url -> {}));
   }
 
   /** Dates a decision on {@code trackId} at this call, however long a post takes to answer. */
@@ -148,11 +154,12 @@ final class PostConnector {
         && skippedUrls.add(head.post());
   }
 
-  private Response<byte[]> sendPreferringCaughtUpPost(Call call) throws IOException {
+  private Response<byte[]> sendPreferringCaughtUpPost(Call call, Consumer<URI> onDoubt)
+      throws IOException {
     Set<URI> skippedUrls = new HashSet<>();
     while (true) {
       try {
-        Response<byte[]> response = sendToAnyPost(call);
+        Response<byte[]> response = sendToAnyPost(call, onDoubt);
         applyRosterHeader(response.head());
         if (!skipStoredPicture(response.head(), skippedUrls)) {
           return response;
@@ -167,7 +174,8 @@ final class PostConnector {
     }
   }
 
-  private Response<byte[]> sendToAnyPost(Call call) throws IOException {
+  private Response<byte[]> sendToAnyPost(Call call, Consumer<URI> onDoubt) throws IOException {
+    ApiException lastAnswer = null;
     for (int attempt = 1; ; attempt++) {
       URI url = getCurrentUrl();
       try {
@@ -175,15 +183,24 @@ final class PostConnector {
       } catch (IOException failure) {
         if (failure instanceof ApiException answer) {
           applyRosterHeader(answer.getHead());
+          lastAnswer = answer;
+        }
+        boolean isInDoubt = !(call.isRead() || hadNoEffect(failure));
+        if (isInDoubt) {
+          onDoubt.accept(url);
         }
         if (isPermanent(failure)) {
           throw failure;
         }
         leavePost(url);
-        if (!(call.isRead() || hadNoEffect(failure))) {
+        if (isInDoubt) {
           throw failure;
         }
         if (attempt > directory.getAlternatives(url).size()) {
+          // A post's answer tells the caller that its settings are right, and a retry can succeed.
+          if (lastAnswer != null) {
+            throw lastAnswer;
+          }
           throw attempt > 1 && failure instanceof NotSentException
               ? new NotSentException(
                   "all " + attempt + " posts failed; the last error: " + failure.getMessage(),

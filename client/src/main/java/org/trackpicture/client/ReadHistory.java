@@ -39,11 +39,11 @@ final class ReadHistory {
     @Nullable Absence absence;
     @Nullable Drop drop;
 
-    /**
-     * The post that sent {@link #drop}, or null for this client's own. Only its version orders an
-     * own drop without a time.
-     */
+    /** The post that sent {@link #drop}, or null for this client's own. */
     @Nullable URI dropPost;
+
+    /** The epoch in which this client's own {@link #drop} was saved. */
+    int dropEpoch;
 
     /** Whether a stream sent {@link #track}, possibly after a concurrent read was answered. */
     boolean isStreamed;
@@ -55,11 +55,19 @@ final class ReadHistory {
 
     long timeMillis;
 
-    void addDrop(Drop newDrop, @Nullable URI newDropPost) {
+    void addDrop(Drop newDrop, @Nullable URI newDropPost, int epoch) {
       if ((drop == null || newDrop.version() >= drop.version())
           && (track == null || newDrop.version() > track.version())) {
         drop = newDrop;
         dropPost = newDropPost;
+        dropEpoch = epoch;
+      }
+    }
+
+    /** An absence from every filter replaces an absence from one. */
+    void addAbsence(Absence newAbsence) {
+      if (absence == null || (newAbsence.filter() == null && absence.filter() != null)) {
+        absence = newAbsence;
       }
     }
 
@@ -73,13 +81,21 @@ final class ReadHistory {
      */
     boolean admitTrack(Track received, URI sender) {
       if (drop != null
-          && drop.precedesTrack(
-              received,
-              track == null ? 0 : track.observedAt(),
-              dropPost == null ? drop.droppedAt() == null : sender.equals(dropPost))) {
+          && ((dropPost == null && outlivesOwnDrop(received, drop))
+              || drop.precedesTrack(
+                  received, track == null ? 0 : track.observedAt(), sender.equals(dropPost)))) {
         drop = null;
       }
       return drop == null;
+    }
+
+    /**
+     * A saved drop leaves a track live that has a later report or another alert, and the result
+     * then has the live state's version. Only a later epoch can have lost a saved drop.
+     */
+    private boolean outlivesOwnDrop(Track received, Drop ownDrop) {
+      return received.version() >= ownDrop.version()
+          && (received.epoch() == dropEpoch || ownDrop.droppedAt() == null);
     }
   }
 
@@ -119,7 +135,7 @@ final class ReadHistory {
     if (result.status() == SubmitResult.Status.SAVED) {
       long nowMillis = MonotonicClock.getNowMillis();
       renewRead(Objects.requireNonNullElse(result.mergedInto(), trackId), nowMillis)
-          .addDrop(new Drop(result.version(), result.decidedAt(), false), null);
+          .addDrop(new Drop(result.version(), result.decidedAt(), false), null, result.epoch());
       removeOldReads(nowMillis);
     }
     return result;
@@ -155,14 +171,18 @@ final class ReadHistory {
   }
 
   synchronized void recordStreamedDrop(String trackId, Drop drop, URI post) {
-    renewRead(trackId, MonotonicClock.getNowMillis()).addDrop(drop, post);
+    renewRead(trackId, MonotonicClock.getNowMillis()).addDrop(drop, post, 0);
   }
 
   synchronized void recordStreamedLeave(String trackId, long version, Filter leftFilter, URI post) {
     long nowMillis = MonotonicClock.getNowMillis();
     Read read = renewRead(trackId, nowMillis);
-    if (read.absence == null && (read.track == null || read.track.version() <= version)) {
-      read.absence = new Absence(post, nowMillis, leftFilter);
+    if (read.track == null || read.track.version() <= version) {
+      read.addAbsence(
+          new Absence(
+              post,
+              nowMillis,
+              new FilterMatcher(leftFilter).matchesEveryState(trackId) ? null : leftFilter));
     }
   }
 
@@ -253,9 +273,8 @@ final class ReadHistory {
     boolean followsRead =
         (head.post().equals(read.post) && !read.isStreamed)
             || (answer.isCurrent() && head.receivedMillis() - answer.lagMs() >= read.timeMillis);
-    if (followsRead
-        && (read.absence == null || (filter == null && read.absence.filter() != null))) {
-      read.absence = new Absence(head.post(), head.receivedMillis(), filter);
+    if (followsRead) {
+      read.addAbsence(new Absence(head.post(), head.receivedMillis(), filter));
     }
   }
 

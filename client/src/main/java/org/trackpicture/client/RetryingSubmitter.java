@@ -13,7 +13,7 @@ import org.trackpicture.client.SubmitResult.Status;
  * copy.
  */
 final class RetryingSubmitter {
-  private static final long RETRY_DELAY_MILLIS = 200;
+  static final long RETRY_DELAY_MILLIS = 200;
 
   private final PostConnector connector;
   private final int maxAttemptCount;

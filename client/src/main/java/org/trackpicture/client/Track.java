@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param unconfirmed whether the track is from a stored picture or a forced recovery, so that a
  *     later position can exist
  * @param mergedIds the ids that are merged into this track
+ * @param noFix whether the track has no position, so that {@code lat} and {@code lon} are 0
+ * @param unsharedBy the federate that has stopped sharing an alert which can still be live
  */
 public record Track(
     String trackId,
@@ -71,7 +73,9 @@ public record Track(
     @Nullable Long droppedAt,
     @Nullable Long revivedAt,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> mergedIds) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> mergedIds,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noFix,
+    @Nullable String unsharedBy) {
   /** The values with which {@code source} contradicts the track. It agrees where one is null. */
   public record Conflict(
       String source,
@@ -195,7 +199,9 @@ public record Track(
         null,
         null,
         false,
-        List.of());
+        List.of(),
+        false,
+        null);
   }
 
   public Track(

@@ -21,6 +21,7 @@ final class TrackOrder {
           "valid_s",
           "alt_reference",
           "undated",
+          "no_fix",
           "source");
 
   /** The ages above which a post calls a track without {@code valid_s} stale. */
@@ -37,12 +38,14 @@ final class TrackOrder {
   /**
    * Returns what replaces {@code shown} when a post sends {@code received}, or nothing. After a
    * forced recovery a higher version can have an older position. Such a version keeps the shown
-   * one.
+   * one. A post marks one and the same version as unconfirmed until it has caught up.
    */
   static Optional<Track> findSuccessor(Track shown, Track received) {
-    return received.version() <= shown.version()
-        ? Optional.empty()
-        : Optional.of(holdPosition(shown, received));
+    boolean isSuccessor =
+        received.version() == shown.version()
+            ? received.unconfirmed() != shown.unconfirmed()
+            : received.version() > shown.version();
+    return isSuccessor ? Optional.of(holdPosition(shown, received)) : Optional.empty();
   }
 
   /** Returns whether {@code alias} is later than a {@code primary} that lists it, so separated. */

@@ -32,6 +32,7 @@ public final class TrackPictureClient {
   private final HttpTransport transport;
   private final PostConnector connector;
   private final RetryingSubmitter submitter;
+  private final int maxAttemptCount;
   private final boolean allowStale;
   private final DecisionClock decisionClock = new DecisionClock();
   private final ReadHistory readHistory = new ReadHistory();
@@ -139,6 +140,7 @@ public final class TrackPictureClient {
   private TrackPictureClient(
       PostDirectory directory, HttpTransport transport, int maxAttemptCount, boolean allowStale) {
     this.allowStale = allowStale;
+    this.maxAttemptCount = maxAttemptCount;
     this.directory = directory;
     this.transport = transport;
     connector = new PostConnector(directory, transport, decisionClock);
@@ -236,7 +238,7 @@ public final class TrackPictureClient {
 
   /** Returns the access to manual entries that wait at a post until it can save them. */
   public Outbox getOutbox() {
-    return new Outbox(connector, decisionClock);
+    return new Outbox(connector, decisionClock, maxAttemptCount);
   }
 
   /** Returns the access to past versions and pictures. */

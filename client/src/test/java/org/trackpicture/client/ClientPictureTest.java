@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,9 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts after a failover from a post that sent version 5 of one track. */
 class ClientPictureTest {
-  private final ClientPicture picture =
-      new ClientPicture(
-          (track, previousVersion) -> {}, new DecisionClock(), new ReadHistory(), Filter.ALL);
+  private final List<Removal> removals = new ArrayList<>();
+  private ClientPicture picture = createPicture(Filter.ALL);
 
   @BeforeEach
   void showTrackAndFailOver() throws IOException {
@@ -166,6 +167,55 @@ class ClientPictureTest {
         "{'type':'update','track_id':'0','previous_version':2,'version':5,'compacted':true,'observed_at':9000}");
     assertThat(picture.getTracks()).containsOnlyKeys("0", "a");
     assertThat(picture.getTracks().get("0").observedAt()).isEqualTo(9_000);
+  }
+
+  @Test
+  void unconfirmedFollowsThePostWithinOneVersion() throws IOException {
+    applyMessage(
+        "{'type':'update','track_id':'a','version':5,'observed_at':9000,'unconfirmed':true}");
+    assertThat(picture.getTracks().get("a").unconfirmed()).isTrue();
+    picture.startConnection();
+    applyUpdate(5, 9_000);
+    assertThat(picture.getTracks().get("a").unconfirmed()).isFalse();
+  }
+
+  @Test
+  void omissionIsADropUnlessTheTrackCanHaveLeftTheFilter() throws IOException {
+    applyStatus(20_000, "");
+    picture = createPicture(Filter.ALL.withAffiliation("friend"));
+    showTrackAndFailOver();
+    applyStatus(20_000, "");
+    assertThat(removals)
+        .extracting(Removal::dropped, Removal::missed)
+        .containsExactly(tuple(true, true), tuple(false, true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'type':'drop','track_id':'a','previous_version':5,'version':6,'merged_into':'0'}",
+        "{'type':'update','track_id':'0','version':4,'observed_at':9000,'merged_ids':['a']}"
+      })
+  void removalOfAnAliasNamesItsPrimary(String message) throws IOException {
+    applyUpdate(5, 9_000);
+    applyMessage(message);
+    assertThat(removals)
+        .extracting(Removal::trackId, Removal::dropped, Removal::mergedInto)
+        .containsExactly(tuple("a", true, "0"));
+  }
+
+  private ClientPicture createPicture(Filter filter) {
+    PictureObserver observer =
+        new PictureObserver() {
+          @Override
+          public void onUpdate(Track track, long previousVersion) {}
+
+          @Override
+          public void onRemoval(Removal removal) {
+            removals.add(removal);
+          }
+        };
+    return new ClientPicture(observer, new DecisionClock(), new ReadHistory(), filter);
   }
 
   private void applyUpdate(int version, int observedAt) throws IOException {

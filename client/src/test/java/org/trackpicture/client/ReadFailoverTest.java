@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client moves to the cut-off post when the current one has no answer left. */
@@ -116,12 +117,16 @@ class ReadFailoverTest {
     assertThat(readStreamUntilLastTrack()).containsExactly("last 1");
   }
 
-  /** Returns each shown id and version. The observer's exception ends the stream at once. */
   private List<String> readStreamUntilLastTrack() {
+    return readStreamUntilLastTrack(Filter.ALL);
+  }
+
+  /** Returns each shown id and version. The observer's exception ends the stream at once. */
+  private List<String> readStreamUntilLastTrack(Filter filter) {
     List<String> updates = new CopyOnWriteArrayList<>();
     try (TrackStream stream =
         client.openStream(
-            Filter.ALL,
+            filter,
             (track, previousVersion) -> {
               updates.add(track.trackId() + " " + track.version());
               if (track.trackId().equals("last")) throw new IllegalStateException("last track");
@@ -138,6 +143,49 @@ class ReadFailoverTest {
     assertThat(client.findTrack("a")).isEmpty();
     cutOffPost.addAnswer(200, "{'track_id':'a','version':3}");
     assertThat(client.findTrack("a")).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, true", "3, 1, true", "102, 2, false"})
+  void trackThatOutlivesAnOwnDropIsShownUnlessALaterEpochHasLostTheDrop(
+      int version, int epoch, boolean isExpected) throws IOException {
+    currentPost.addAnswer(200, "{'status':'saved','version':2,'epoch':1,'decided_at':9000}");
+    client.dropTrack("a");
+    String track =
+        "{'type':'update','track_id':'a','version':%d,'epoch':%d}".formatted(version, epoch);
+    currentPost.addAnswer(200, track, "{'type':'update','track_id':'last','version':1}");
+    assertThat(readStreamUntilLastTrack().contains("a " + version)).isEqualTo(isExpected);
+    currentPost.addAnswer(200, track);
+    assertThat(client.findTrack("a").isPresent()).isEqualTo(isExpected);
+  }
+
+  @Test
+  void trackThatOutlivesAnOwnWithdrawalIsShown() throws IOException {
+    currentPost.addAnswer(200, "{'status':'saved','version':2,'epoch':1}");
+    client.withdrawTrack("a", 9_000, true);
+    currentPost.addAnswer(200, "{'track_id':'a','version':2,'epoch':2,'alert':true}");
+    assertThat(client.findTrack("a")).isPresent();
+  }
+
+  @Test
+  void readReturnsNoTrackThatAStreamHasMissedTheDropOf() throws IOException {
+    currentPost.addAnswer(200, "{'type':'update','track_id':'a','version':1}");
+    cutOffPost.clearAnswers();
+    currentPost.addAnswer(
+        200,
+        "{'type':'status','connected':true,'time':100000}",
+        "{'type':'update','track_id':'last','version':1,'alert':true}");
+    readStreamUntilLastTrack(Filter.ALL.withIdPrefix("a"));
+    cutOffPost.addAnswer(200, OLD_TRACK);
+
+    assertThat(client.findTrack("a")).isEmpty();
+  }
+
+  @Test
+  void answerOfOnePostIsThrownInsteadOfAnotherPostsRefusedConnection() throws IOException {
+    cutOffPost.close();
+    assertThatThrownBy(() -> client.submitReports(List.of(new Report("a", 5, 54, 18))))
+        .isInstanceOf(ApiException.class);
   }
 
   @ParameterizedTest

@@ -57,6 +57,10 @@ final class ScriptedPost implements AutoCloseable {
     answers.add(new Answer(statusCode, String.join("\n", lines).replace('\'', '"') + "\n"));
   }
 
+  void clearAnswers() {
+    answers.clear();
+  }
+
   /** Accepts requests, and answers none until the server is closed. */
   void pauseServer() {
     resumption = new CountDownLatch(1);

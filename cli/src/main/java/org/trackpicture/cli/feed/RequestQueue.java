@@ -24,7 +24,9 @@ final class RequestQueue {
   /** All queues together hold 30 s of 8,500 reports a second. */
   private static final int FAILING_CAPACITY = 16_000;
 
-  /** One of {@code report} and {@code operation} is set. Only the holder of its batch changes it. */
+  /**
+   * One of {@code report} and {@code operation} is set. Only the holder of its batch changes it.
+   */
   static final class Request {
     final String trackId;
     final @Nullable Report report;
@@ -43,7 +45,8 @@ final class RequestQueue {
     /** Whether the outcome is counted. */
     boolean isComplete;
 
-    Request(String trackId, @Nullable Report report, OrderedSubmitter.@Nullable Operation operation) {
+    Request(
+        String trackId, @Nullable Report report, OrderedSubmitter.@Nullable Operation operation) {
       this.trackId = trackId;
       this.report = report;
       this.operation = operation;
@@ -81,7 +84,8 @@ final class RequestQueue {
     while (readyRequestCount >= CAPACITY || failingRequestCount >= FAILING_CAPACITY) {
       wait();
     }
-    TrackRequests track = tracksById.computeIfAbsent(request.trackId, unused -> new TrackRequests());
+    TrackRequests track =
+        tracksById.computeIfAbsent(request.trackId, unused -> new TrackRequests());
     if (track.requests.isEmpty()) {
       readyTracks.add(track);
       if (readyTracks.size() == 1) {
@@ -102,7 +106,8 @@ final class RequestQueue {
    * Waits for one operation or up to {@code maxCount} reports, of failing tracks or of the others.
    * The result is empty once the queue is closed and every request is complete.
    */
-  synchronized List<Request> takeBatch(boolean isFailing, int maxCount) throws InterruptedException {
+  synchronized List<Request> takeBatch(boolean isFailing, int maxCount)
+      throws InterruptedException {
     Deque<TrackRequests> tracks = isFailing ? failingTracks : readyTracks;
     List<Request> batch = new ArrayList<>();
     while (batch.isEmpty() && !(isClosed && tracksById.isEmpty())) {

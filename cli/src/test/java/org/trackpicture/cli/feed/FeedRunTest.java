@@ -217,7 +217,8 @@ class FeedRunTest {
     String event =
         "<event version='2.0' uid='a' type='%s' time='%s' start='%<s' stale='2026-05-02T10:00:00Z'><point lat='1' lon='18'/><detail><link uid='a' relation='none' type='none'/></detail></event>";
     String log =
-        event.formatted(type, "0001-01-01T00:00:00Z") + event.formatted("a-f-G", "2026-05-01T10:00:00Z");
+        event.formatted(type, "0001-01-01T00:00:00Z")
+            + event.formatted("a-f-G", "2026-05-01T10:00:00Z");
 
     assertThat(submitFiles(0, writeFile("log", log))).isFalse();
     assertThat(savedReports).hasSize(1);
@@ -523,9 +524,9 @@ class FeedRunTest {
 
   private TrackPictureClient createClient() throws IOException {
     return TrackPictureClient.builder()
-            .urls(List.of(URI.create("http://localhost:" + server.getAddress().getPort())))
-            .token("token")
-            .build();
+        .urls(List.of(URI.create("http://localhost:" + server.getAddress().getPort())))
+        .token("token")
+        .build();
   }
 
   private boolean submitFiles(double speed, Path... files)

@@ -72,6 +72,10 @@ final class BinaryStreamEncoder implements StreamEncoder {
 
   @Override
   public void encodeRemoval(Step step, EncodingContext context, OutputBuffer output) {
+    String primaryId = step.track().attributes().findPrimaryId();
+    if (hasDropTime && step.track().dropped() && primaryId != null) {
+      writeMessage(StreamMessages.encodeMerge(step.track().id(), primaryId), output);
+    }
     output
         .putByte(step.track().dropped() ? StreamRecords.DROP_RECORD : StreamRecords.LEAVE_RECORD)
         .putLittleEndianInt(step.slot());

@@ -44,6 +44,16 @@ final class StreamMessages {
         .putByte('}');
   }
 
+  static byte[] encodeMerge(String aliasId, String primaryId) {
+    return encodeText(
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("type", "merge")
+            .put("track_id", aliasId)
+            .put("merged_into", primaryId)
+            .toString());
+  }
+
   static byte[] encodeError(@Nullable String detail) {
     return encodeText(
         JsonNodeFactory.instance

@@ -19,6 +19,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.facts.MergeState;
+import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.facts.TrackVersions;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
 
 class StreamApiTest extends ApiFixture {
@@ -150,6 +155,34 @@ class StreamApiTest extends ApiFixture {
     assertThat(records.take()).isEqualTo("synced");
   }
 
+  @Test
+  void version3NamesThePrimaryBeforeTheDropOfAnAlias() throws Exception {
+    hasDetails = true;
+    submitReports(formatReport("b", 900, 1));
+    HTTP.newWebSocketBuilder()
+        .subprotocols("trackpicture.v3", "bearer.secret-viewer")
+        .buildAsync(createUri("ws", "/v1/stream"), new RecordListener())
+        .join();
+    assertThat(records.take()).startsWith("track 0 ");
+    assertThat(records.take()).isEqualTo("synced");
+
+    MergeState merge =
+        new MergeState(
+            "", "a", FakePost.NOW_MILLIS, MergeState.Phase.MERGED, Origin.NONE, false, null);
+    TrackState track = post.fanOut.findTrack("b", false).join().orElseThrow();
+    TrackState alias =
+        TrackVersions.createState(
+            "b",
+            TrackFacts.deriveFacts(track, FakePost.SETTINGS).withMerges(List.of(merge)),
+            FakePost.SETTINGS);
+    post.fanOut.onTrack(
+        new TrackState("b", 2, 1, 0, alias.observation(), alias.attributes(), true));
+
+    assertThat(records.take())
+        .isEqualTo("{\"type\":\"merge\",\"track_id\":\"b\",\"merged_into\":\"a\"}");
+    assertThat(records.take()).startsWith("drop 0 2 ");
+  }
+
   private static String summarizeMessage(JsonNode message) {
     return message.get("type").asText()
         + " "
@@ -207,7 +240,15 @@ class StreamApiTest extends ApiFixture {
                 + (hasDetails ? readText(message.getShort()) : "");
         case 2 -> "move " + readMove();
         case 3 -> "leave " + message.getInt() + " " + (long) message.getDouble();
-        default -> readText(message.getInt()).replaceFirst("\\{\"type\":\"(\\w+)\".*", "$1");
+        case 4 ->
+            "drop %d %d %.0f %d"
+                .formatted(
+                    message.getInt(),
+                    (long) message.getDouble(),
+                    message.getDouble(),
+                    message.get());
+        default ->
+            readText(message.getInt()).replaceFirst("\\{\"type\":\"(?!merge)(\\w+)\".*", "$1");
       };
     }
 
