@@ -28,6 +28,7 @@ import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.ShownAlert;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.PackedCodec;
@@ -178,6 +179,23 @@ public final class LocalContacts {
           result.complete(isApplied);
         });
     return result;
+  }
+
+  /** Adds to an operator's removal the alerts that only the track's contact shows. */
+  public Request addShownAlerts(Request request) {
+    LocalContact contact =
+        request instanceof Request.Report ? null : findContact(request.trackId());
+    if (contact != null && request instanceof Request.Drop drop) {
+      return drop.addShownAlerts(contact.unsavedAlerts());
+    }
+    if (contact != null
+        && request instanceof Request.Withdrawal withdrawal
+        && withdrawal.shownAlerts() != null) {
+      List<ShownAlert> alerts = new ArrayList<>(withdrawal.shownAlerts());
+      contact.unsavedAlerts().forEach(alert -> alerts.add(ShownAlert.fromAlert(alert)));
+      return withdrawal.withShownAlerts(alerts);
+    }
+    return request;
   }
 
   public boolean hasUnsavedFacts() {

@@ -7,7 +7,6 @@ import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
-import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.fanout.LocalContacts;
 import org.trackpicture.server.post.ForwardingPostHandle;
 import org.trackpicture.server.post.PostHandle;
@@ -37,7 +36,7 @@ public record LocalRemovals(
     }
     long receivedAtMillis = post.getClusterTimeMillis();
     long deadlineMillis = post.getMonotonicMillis() + RESULT_TIMEOUT_MILLIS - elapsedMillis;
-    Request removal = addUnsavedAlerts(requests.get(0));
+    Request removal = contacts.addShownAlerts(requests.get(0));
     return post.submitRequests(clientId, elapsedMillis, List.of(removal))
         .thenCompose(
             results ->
@@ -61,14 +60,6 @@ public record LocalRemovals(
   private static boolean isUnsaved(Result result) {
     return Refusals.needsRetry(result)
         || (result instanceof Result.Refused refused && refused.reason() == RefusalReason.INVALID);
-  }
-
-  /** The operator has also seen the alerts of the contact. */
-  private Request addUnsavedAlerts(Request removal) {
-    LocalContact contact = contacts.findContact(removal.trackId());
-    return contact != null && removal instanceof Request.Drop drop
-        ? drop.addShownAlerts(contact.unsavedAlerts())
-        : removal;
   }
 
   private CompletableFuture<Result> applyLocally(

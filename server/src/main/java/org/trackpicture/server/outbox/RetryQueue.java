@@ -93,7 +93,8 @@ public final class RetryQueue implements AutoCloseable {
   public PendingRequest acceptRequest(
       String clientId, Request request, PendingRequest.Listener listener) {
     PendingRequest pending =
-        new PendingRequest(sequenceNumber.incrementAndGet(), clientId, request, listener);
+        new PendingRequest(
+            sequenceNumber.incrementAndGet(), clientId, contacts.addShownAlerts(request), listener);
     pending.isInFlight = true;
     if (pending.isEvent()) {
       pending.acceptedAt = ProvisionalTime.readTime(post);

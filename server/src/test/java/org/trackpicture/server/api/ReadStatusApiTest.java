@@ -7,7 +7,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.server.fanout.FakePost;
 
 class ReadStatusApiTest extends ApiFixture {
@@ -97,7 +101,12 @@ class ReadStatusApiTest extends ApiFixture {
   @Test
   void streamOfTheStoredPictureEndsNoContactThatOnlyTheLivePictureCovers() throws Exception {
     startRecovering();
-    post.fanOut.onStoredPicture(List.of(FakePost.createTrack("a", 4, 0, false)));
+    Observation observation =
+        FakePost.SETTINGS.precision().roundObservation(FakePost.NOW_MILLIS, 54.3, 1, 0, 0, 0);
+    Request report =
+        new Request.Report("a", observation, "administrator-1", Description.NONE, Quality.NONE);
+    post.fanOut.onStoredPicture(
+        List.of(FakePost.joinRequests(null, report).withObservation(4, observation)));
     post.refusalReason = RefusalReason.RECOVERING;
     submitReports(formatReport("a", -1_000, 1));
     awaitFanOutCycle();

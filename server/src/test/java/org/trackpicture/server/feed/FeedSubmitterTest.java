@@ -343,6 +343,18 @@ class FeedSubmitterTest {
   }
 
   @Test
+  void operatorsDeleteEndsTheUnsavedAlertThatTheContactShows() {
+    post.fanOut.startThread(post);
+    LocalContacts contacts = post.fanOut.getLocalContacts();
+    contacts.addAcceptedRequests(List.of(ALERT));
+    FakePost.waitUntil(() -> contacts.findContact("u") != null);
+    refuseRequests(
+        ALERT, ((Request.Withdrawal) createWithdrawal("watch", 0, true)).toOperatorRequest());
+
+    assertThat(sequenceRequests(retryRequests()).dropped()).isTrue();
+  }
+
+  @Test
   void requestOfARevokedClientIsNotRetried() {
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
     submitter.submitRequest("revoked", createWithdrawal("revoked", 0, true), lastResults::add);
