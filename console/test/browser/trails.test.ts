@@ -34,24 +34,27 @@ test("a reused number of an ASTERIX feed has neither the earlier trail nor its a
   const { cluster } = fixture;
   const trackId = "asterix:25:12:7";
   const sendBlock = await cluster.addFeed("merlin", "asterix");
-  const reportPosition = async (latitude: number, status?: number) => {
-    for (let count = 0; count < 3; count++) await fixture.waitForNextSecond();
-    await sendBlock(encodeSystemTrack(Date.now(), latitude, status));
+  const reportPosition = async (latitude: number, timeMillis: number, status?: number) => {
+    await sendBlock(encodeSystemTrack(timeMillis, latitude, status));
     await waitUntil(
       () => cluster.getClient("osprey").findTrack(trackId),
       (track) => Math.abs((track?.lat ?? NaN) - latitude) < 1e-4,
     );
   };
   const fragment = `track=${trackId}&map=13/53.01/19`;
-  await reportPosition(53, FIRST_RECORD_STATUS);
+  const startMillis = Date.now() - 20_000;
+  await reportPosition(53, startMillis, FIRST_RECORD_STATUS);
   const view = await fixture.openConsole("osprey", fragment);
   await view.amendLabel("EARLIER");
   await view.waitForText("#detail-name", /^EARLIER$/);
-  await reportPosition(53.005);
+  await reportPosition(53.005, startMillis + 3000);
   await view.waitForTrailAt(53, 19);
 
-  await reportPosition(53.015, FIRST_RECORD_STATUS);
-  await reportPosition(53.02);
+  await fixture.waitForNextSecond();
+  const reuseMillis = await fixture.waitForNextSecond();
+  await reportPosition(53.015, reuseMillis, FIRST_RECORD_STATUS);
+  for (let count = 0; count < 3; count++) await fixture.waitForNextSecond();
+  await reportPosition(53.02, reuseMillis + 3000);
   for (const page of [view, await fixture.openConsole("osprey", fragment)]) {
     await checkTrail(page, 53.015, 53, 53.01);
     assert.equal(await page.getText("#detail-name"), trackId);
@@ -90,7 +93,7 @@ test("a trail that did not load says so, and is requested again", async () => {
 test("a trail on the far side of the world is not drawn across the map", async () => {
   const fields = { track_id: "far:1", lat: 50 };
   await fixture.recordTrack({ ...fields, lon: -161.002, observed_at: Date.now() - 3000 });
-  await fixture.recordTrack({ ...fields, lon: -160.998, lat: 50.00001 });
+  await fixture.recordTrack({ ...fields, lon: -160.998, lat: 50.0001 });
   const view = await fixture.openConsole("osprey", "track=far:1&map=14/50/-161");
   await view.waitForText("#detail-id", /far:1/);
   await view.waitForTrailAt(50, -161.002);
