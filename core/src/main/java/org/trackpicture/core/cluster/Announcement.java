@@ -12,7 +12,7 @@ import org.trackpicture.core.wire.Signed;
  * @param maxTrackCount the number of tracks and tombstones that fit its heap
  * @param newestClusterVersion its build's {@link ClusterVersions#NEWEST}
  * @param bearer the index of its current bearer
- * @param hiddenWeight at least the {@code TrackWeight} of the hidden facts of the shards it owns
+ * @param hiddenWeight roughly the {@code TrackWeight} of the hidden facts of the shards it owns
  */
 public record Announcement(
     long incarnationNumber,

@@ -19,7 +19,9 @@ final class AnnouncementSource {
   private static final long MIN_ANNOUNCED_LAG_MILLIS = 4_096;
 
   private static final int ANNOUNCED_RATE_FACTOR = 2;
-  private static final int WEIGHT_STEPS_PER_CAPACITY = 512;
+
+  /** The announced weights of all posts together err by at most a sixteenth of the capacity. */
+  private static final int WEIGHT_STEPS_PER_POST = 16;
 
   private final Clock clock;
   private final Links links;
@@ -50,9 +52,10 @@ final class AnnouncementSource {
 
   Announcement createAnnouncement(
       boolean hasCaughtUp, boolean draining, int maxTrackCount, int hiddenWeight) {
-    int weightStep = Math.max(1, maxTrackCount / WEIGHT_STEPS_PER_CAPACITY);
-    if (hiddenWeight > announcedWeight || hiddenWeight < announcedWeight - 2 * weightStep) {
-      announcedWeight = (hiddenWeight + weightStep - 1) / weightStep * weightStep;
+    int stepCount = WEIGHT_STEPS_PER_POST * Math.max(32, localPost.getPeerIds().size());
+    int weightStep = Math.max(1, maxTrackCount / stepCount);
+    if (Math.abs(hiddenWeight - announcedWeight) >= weightStep) {
+      announcedWeight = hiddenWeight;
     }
     int measuredKbps = links.getMeasuredKbps();
     if (Announcements.isRadioRate(measuredKbps) != Announcements.isRadioRate(announcedKbps)
