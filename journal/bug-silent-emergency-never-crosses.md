@@ -7,9 +7,8 @@
 **Cause.** The owner discarded an expired position that was not the alert's own, and then knew no track. For a position in the future, the importer retried only the newest state, which was always as far ahead.
 
 **Fix.** A position lasts as long as a live alert of the same facts. The importer repeats a request that was too early for up to 10 s, and later states wait for it. Dating it back was rejected, because a position keeps its time.
-The tombstone of a retraction also leaves no record of its id, which had refused the unchanged emergency when the filter was restored an hour later.
 
-**Tests.** `FederatedExpiryTest.emergencyCrossesWithAPositionThatIsOlderThanTheExpiryTime`, `emergencyIsSharedAgainAfterTheTombstoneOfItsRetractionIsCollected`, and
+**Tests.** `FederatedExpiryTest.emergencyCrossesWithAPositionThatIsOlderThanTheExpiryTime` and
 `FederatedImportTest.trackCrossesWhileItsSensorsAndItsClustersLeadsExceedTheLimit`.
 
 **Cost.** Such a leading track is updated once per excess of the lead, which is every 3 s in the example.

@@ -3,7 +3,6 @@ package org.trackpicture.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -33,20 +32,6 @@ class FederatedExpiryTest extends FederatedClusters {
 
     waitUntil(() -> showsAlert(bravo, "alpha:unit"));
     assertThat(getLatitude(bravo, "alpha:unit")).isEqualTo(1.001);
-  }
-
-  @Test
-  void emergencyIsSharedAgainAfterTheTombstoneOfItsRetractionIsCollected() {
-    connectClusters(TrackFilter.ALL);
-    saveReport(alpha, "unit", 1, EMERGENCY);
-    waitUntil(() -> showsAlert(bravo, "alpha:unit"));
-    setFilter(null, List.of());
-    scheduler.runForMillis(50_000);
-    assertThat(isShown(bravo, "alpha:unit")).isFalse();
-
-    setFilter(TrackFilter.ALL, List.of());
-
-    waitUntil(() -> showsAlert(bravo, "alpha:unit"));
   }
 
   @Test

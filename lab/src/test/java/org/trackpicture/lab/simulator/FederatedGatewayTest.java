@@ -31,28 +31,26 @@ class FederatedGatewayTest extends FederatedClusters {
 
   @Test
   void resumedGatewayRemovesNothingThatTheOtherHasImported() {
-    federation.clusters.forEach(
-        cluster ->
-            cluster.getMachines().forEach(machine -> machine.setLinkClass(LinkClass.SATELLITE)));
+    alpha.getMachines().forEach(machine -> machine.setLinkClass(LinkClass.LONG_SATELLITE));
     connectClusters(TrackFilter.ALL);
     Machine gateway = bravo.getMachine(0);
-    for (int step = 0; step < 60; step++) {
-      if (step % 30 == 0) gateway.setPaused(true);
-      if (step % 30 == 20) gateway.setPaused(false);
-      submitReport(alpha, "unit-" + step, FRIEND);
+    assertThat(getStatus(bravo).gatewayId()).isZero();
+    for (int step = 0; step < 30; step++) {
+      if (step == 0 || step == 15) gateway.setPaused(step == 0);
+      submitReports("", 100 * step, 100 * step + 100);
       scheduler.runForMillis(300);
       assertThat(getPicture(bravo).values()).noneMatch(TrackState::dropped);
     }
-    waitUntil(() -> getShownIds(bravo).size() == 60);
+    waitUntil(() -> getShownIds(bravo).size() == 3_000);
   }
 
   @Test
   void failoverAtAFullQuotaKeepsTheSameTracks() {
     connectClusters(TrackFilter.ALL, new Federate.Quota(20, 1_000));
-    submitReports(0, 20);
+    submitReports("p2/", 0, 20);
     waitUntil(() -> getShownIds(bravo).size() == 20);
     List<String> importedIds = getShownIds(bravo);
-    submitReports(20, 40);
+    submitReports("", 20, 40);
     scheduler.runForMillis(2_000);
 
     bravo.getMachine(getStatus(bravo).gatewayId()).crashProcess();
@@ -64,7 +62,7 @@ class FederatedGatewayTest extends FederatedClusters {
   @Test
   void lowerQuotaRetractsTheExcessWithoutRejectingTheStream() {
     connectClusters(TrackFilter.ALL);
-    submitReports(0, 200);
+    submitReports("", 0, 200);
     waitUntil(() -> getShownIds(bravo).size() == 200);
 
     federation.setFederate(
@@ -72,7 +70,7 @@ class FederatedGatewayTest extends FederatedClusters {
         federation.createFederate(
             bravo, alpha, TrackFilter.ALL, List.of(), new Federate.Quota(5, 20)));
     for (int second = 0; second < 20; second++) {
-      submitReports(0, 200);
+      submitReports("", 0, 200);
       scheduler.runForMillis(1_000);
     }
 
@@ -110,11 +108,12 @@ class FederatedGatewayTest extends FederatedClusters {
     waitUntil(() -> !isShown(large, "alpha:unit"));
   }
 
-  private void submitReports(int firstIndex, int endIndex) {
+  private void submitReports(String prefix, int firstIndex, int endIndex) {
     alpha.submitRequests(
         alpha.getMachine(3),
         IntStream.range(firstIndex, endIndex)
-            .<Request>mapToObj(index -> workload.createReport(alpha, "unit-" + index, true, FRIEND))
+            .<Request>mapToObj(
+                index -> workload.createReport(alpha, prefix + "unit-" + index, true, FRIEND))
             .toList());
   }
 }
