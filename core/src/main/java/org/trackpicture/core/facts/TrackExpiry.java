@@ -135,10 +135,7 @@ final class TrackExpiry {
             clusterTimeMillis - settings.expiryMillis());
     batch.collectTombstone(tombstone);
     versions.admission.idPositions.removeTrack(tombstone.id());
-    // A federate can share such a track again with an unchanged position.
-    if (FederatedFacts.findUnsharingFederate(facts) == null) {
-      batch.addRecord(new CollectedId(Hashes.hashText(tombstone.id()), endedAtMillis));
-    }
+    batch.addRecord(new CollectedId(Hashes.hashText(tombstone.id()), endedAtMillis));
     versions.quota.onCollected(tombstone);
   }
 

@@ -22,6 +22,7 @@ import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.ingress.Ingress;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
@@ -51,6 +52,11 @@ final class Importer {
     @Nullable Position position;
     boolean needsFacts;
     boolean isAdmitted;
+
+    /** Whether the audit has shown that the picture has no later state than {@link #received}. */
+    boolean isAudited;
+
+    long receivedAtMillis;
 
     /** The fields that this importer has claimed. */
     int fieldMask;
@@ -127,6 +133,8 @@ final class Importer {
         entriesByNumber.put(number, entry);
       }
       applyTrack(entry, track, frame.precision());
+      entry.isAudited = false;
+      entry.receivedAtMillis = sentAtMillis;
       if (entry.statement.isSupported()
           || entry.submittedAtMillis != 0
           || cluster.picture().findTrack(entry.id) != null) {
@@ -209,6 +217,7 @@ final class Importer {
       }
       Entry entry = entriesById.computeIfAbsent(id, Entry::new);
       entry.needsFacts = true;
+      entry.isAudited = nowMillis - entry.receivedAtMillis > SETTLING_MILLIS;
       queueEntry(entry, nowMillis);
     }
     long freeCount = getMaxHeldCount(false) - audit.getHeldCount();
@@ -229,6 +238,12 @@ final class Importer {
         || !entry.statement.isSupported()
         || nowMillis - entry.submittedAtMillis <= SETTLING_MILLIS) {
       return false;
+    }
+    if (entry.position != null
+        && !state.dropped()
+        && nowMillis - entry.receivedAtMillis > SETTLING_MILLIS
+        && isIgnoredPosition(entry.position, state)) {
+      return true;
     }
     TrackFacts held = audit.findFacts(state);
     return (!audit.findPrimary(state).dropped()
@@ -350,15 +365,25 @@ final class Importer {
       entry.needsFacts = true;
       return position.withObservation(position.observation(), position.quality().withNewTrack());
     }
-    // After a separation, the federate's track returns to its own position at an unchanged time.
-    if (position.quality().isUndated()
-        && state.attributes().source().equals(source)
-        && heldTime == position.observation().time()
-        && !state.observation().equals(position.observation())) {
-      entry.position = position.withMinTime(heldTime + 1);
+    // After a separation, the federate's track returns to its own position without a later time.
+    if (isIgnoredPosition(position, state)
+        && (entry.isAudited
+            || (position.quality().isUndated() && heldTime == position.observation().time()))) {
+      entry.position = position.toUndatedAt(heldTime + 1);
       entry.needsFacts = true;
     }
     return entry.position;
+  }
+
+  /** Returns whether {@code state} keeps another position of this federate for its time alone. */
+  private boolean isIgnoredPosition(Position position, TrackState state) {
+    Observation held = state.observation();
+    Observation stated = position.observation();
+    return position.hasFix()
+        && state.attributes().source().equals(source)
+        && (held.time() > stated.time()
+            || (held.time() == stated.time() && position.quality().isUndated()))
+        && !held.withTime(stated.time()).equals(stated);
   }
 
   private TrackFacts createFacts(

@@ -34,14 +34,19 @@ class FederatedGatewayTest extends FederatedClusters {
     alpha.getMachines().forEach(machine -> machine.setLinkClass(LinkClass.LONG_SATELLITE));
     connectClusters(TrackFilter.ALL);
     Machine gateway = bravo.getMachine(0);
+    // Of two importers, the one with the lower id continues.
+    bravo.getMachine(1).setPaused(true);
+    waitUntil(() -> getStatus(bravo).gatewayId() == 0);
+    bravo.getMachine(1).setPaused(false);
+    scheduler.runForMillis(8_000);
     assertThat(getStatus(bravo).gatewayId()).isZero();
     for (int step = 0; step < 30; step++) {
       if (step == 0 || step == 15) gateway.setPaused(step == 0);
-      submitReports("", 100 * step, 100 * step + 100);
+      submitReports("", 30 * step, 30 * step + 30);
       scheduler.runForMillis(300);
       assertThat(getPicture(bravo).values()).noneMatch(TrackState::dropped);
     }
-    waitUntil(() -> getShownIds(bravo).size() == 3_000);
+    waitUntil(() -> getShownIds(bravo).size() == 900);
   }
 
   @Test

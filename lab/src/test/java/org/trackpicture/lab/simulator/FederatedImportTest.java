@@ -3,6 +3,7 @@ package org.trackpicture.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -236,6 +237,24 @@ class FederatedImportTest extends FederatedClusters {
     mergeTracks(alpha, "q", "");
 
     waitUntil(() -> showsAlert(bravo, "alpha:q") && !showsAlert(bravo, "alpha:p"));
+  }
+
+  @Test
+  void primaryReturnsToItsOwnPositionAfterASeparationThatNoStreamHasSent() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "p", 0, FRIEND);
+    scheduler.runForMillis(16_000);
+    saveReport(alpha, "q", 0.05, FRIEND);
+    mergeTracks(alpha, "q", "p");
+    saveReport(alpha, "q", 0.05, FRIEND);
+    waitUntil(() -> getLatitude(bravo, "alpha:p") == 0.05);
+    setFilter(null, List.of());
+    mergeTracks(alpha, "q", "");
+
+    setFilter(TrackFilter.ALL, List.of());
+
+    waitUntil(() -> isShown(bravo, "alpha:p") && getLatitude(bravo, "alpha:p") == 0);
+    assertThat(getAttributes(bravo, "alpha:p").quality().isUndated()).isTrue();
   }
 
   @Test

@@ -363,7 +363,8 @@ final class FederationComparison extends FederatedClusters {
           TrackState imported =
               getPicture(cluster).get(federation.getName(origin) + ":unit-" + number);
           if (!getPermittedImports(origin, track, areFederated(index, clusters.indexOf(origin)))
-              .contains(describeTrack(imported)))
+                  .contains(describeTrack(imported))
+              || hasWrongTime(imported, track))
             return federation.getName(origin)
                 + ":unit-"
                 + number
@@ -383,6 +384,15 @@ final class FederationComparison extends FederatedClusters {
     return null;
   }
 
+  /** A position to which a separation returns an import is undated there. */
+  private static boolean hasWrongTime(@Nullable TrackState imported, @Nullable TrackState track) {
+    return imported != null
+        && track != null
+        && !imported.dropped()
+        && !imported.attributes().quality().isUndated()
+        && imported.observation().time() != track.observation().time();
+  }
+
   /** A dropped claim of a marking is not shown, and still keeps its track from crossing. */
   private List<String> getPermittedImports(
       SimulatedCluster origin, @Nullable TrackState track, boolean isFederated) {
@@ -400,7 +410,7 @@ final class FederationComparison extends FederatedClusters {
     if (track == null || track.dropped()) return "";
     Attributes attributes = track.attributes();
     return Arrays.asList(
-            track.observation(),
+            track.observation().withTime(0),
             attributes.values().withValue(Field.MARKING, null),
             Markings.fromAttributes(attributes).formatMarkings(),
             attributes.operatorAffiliation(),
