@@ -17,7 +17,7 @@ import java.util.concurrent.ThreadLocalRandom;
 final class AddressLookup {
   private static final int QUERY_INTERVAL_MILLIS = 1000;
   private static final int MAX_RESPONDER_SILENCE_MILLIS = 2000;
-  private static final int MAX_ANSWER_AGE_MILLIS = 60_000;
+  
 
   /** A post that moves later than this after a peer has already heard that peer's new address. */
   private static final int SIMULTANEOUS_MOVE_MILLIS = 5000;
@@ -106,7 +106,7 @@ final class AddressLookup {
       InetSocketAddress address =
           subject == null || subject == receiver
               ? null
-              : subject.address.getRecentAddress(MAX_ANSWER_AGE_MILLIS, nowMillis);
+              : subject.address.getRecentAddress(Long.MAX_VALUE, nowMillis);
       if (address != null && addressesByPostId.size() < MAX_POSTS_PER_MESSAGE) {
         addressesByPostId.put(postId, ControlMessage.Address.fromSocketAddress(address));
       }

@@ -1,5 +1,7 @@
 package org.trackpicture.server.transport;
 
+import java.util.function.Function;
+import java.util.Objects;
 import com.southernstorm.noise.protocol.DHState;
 import java.io.Closeable;
 import java.io.IOException;
@@ -23,8 +25,8 @@ import org.trackpicture.server.config.TransportKeys;
 
 /**
  * The sockets of this post's backup bearers, and a channel for each path with a backup at either
- * end. Each channel has its own keys, replay window and address. These addresses are never passed
- * on, so one post's fallback cannot move the traffic between two others.
+ * end. Each channel has its own keys, replay window and address. The address of a backup is never
+ * passed on, so one post's fallback cannot move the traffic between two others.
  */
 final class BackupPaths implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupPaths.class);
@@ -36,7 +38,8 @@ final class BackupPaths implements Closeable {
 
   /** What the channels of one post have in common. */
   record Endpoint(
-      int postId, DHState keyPair, PacketSocket primarySocket, PeerDirectory directory) {}
+      int postId, DHState keyPair, PacketSocket primarySocket, PeerDirectory directory,
+ Function<SecureChannel, RetiredPeer> retiredPeerFactory) {}
 
   private final class BearerSocket {
     final HostPort bindAddress;
@@ -84,7 +87,8 @@ final class BackupPaths implements Closeable {
   private final Counters counters;
   private final Map<Integer, BearerSocket> socketsByBearer = new HashMap<>();
   private Map<Path, SecureChannel> channelsByPath = new HashMap<>();
-  private @Nullable Roster roster;
+  private Map<Path, RetiredPeer> retiredPeersByPath = new HashMap<>();
+private @Nullable Roster roster;
   private long nextBindMillis;
 
   /** A bearer that {@code bindAddressesByName} lacks is bound to its address in the roster. */
@@ -123,6 +127,7 @@ final class BackupPaths implements Closeable {
       previous.closeSocket();
       socketsByBearer.remove(index);
       channelsByPath.keySet().removeIf(path -> path.pair.local() == index);
+retiredPeersByPath.keySet().removeIf(path -> path.pair.local() == index);
     }
     if (address != null) {
       socketsByBearer.computeIfAbsent(index, unused -> new BearerSocket(address, nowMillis));
@@ -141,6 +146,8 @@ final class BackupPaths implements Closeable {
 
   private void updateChannels(long nowMillis) {
     Map<Path, SecureChannel> previous = channelsByPath;
+Map<Path, RetiredPeer> previousRetired = retiredPeersByPath;
+retiredPeersByPath = new HashMap<>();
     channelsByPath = new HashMap<>();
     if (roster == null || !roster.isMember(endpoint.postId)) {
       return;
@@ -148,39 +155,41 @@ final class BackupPaths implements Closeable {
     RosterPost localPost = roster.getPost(endpoint.postId);
     for (RosterPost peer : roster.posts()) {
       for (BearerPair pair : localPost.getBearerPairs(peer)) {
-        if (!peer.retired() && peer.id() != endpoint.postId && !pair.equals(BearerPair.PRIMARY)) {
-          addChannel(peer, pair, previous.get(new Path(peer.id(), pair)), nowMillis);
-        }
-      }
-    }
+        PacketSocket socket = findSocket(pair.local());
+if (socket == null || peer.id() == endpoint.postId || pair.equals(BearerPair.PRIMARY)) { continue; }
+Path path = new Path(peer.id(), pair);
+byte[] publicKey = TransportKeys.decodeKey(peer.publicKey(), "publicKey");
+SecureChannel channel = previous.get(path);
+if (peer.retired()) {
+ retiredPeersByPath.put(path, Objects.requireNonNullElseGet(previousRetired.get(path),
+   () -> endpoint.retiredPeerFactory.apply(createChannel(path, publicKey, socket))));
+} else {
+ channelsByPath.put(path, channel != null && channel.hasPublicKey(publicKey) ? channel : createChannel(path, publicKey, socket));
+}}}
+updateAddresses(nowMillis);
   }
 
-  private void addChannel(
-      RosterPost peer, BearerPair pair, @Nullable SecureChannel previous, long nowMillis) {
-    PacketSocket socket = findSocket(pair.local());
-    if (socket == null) {
-      return;
-    }
-    byte[] publicKey = TransportKeys.decodeKey(peer.publicKey(), "publicKey");
-    SecureChannel channel = previous;
-    if (channel == null || !channel.hasPublicKey(publicKey)) {
-      Handshake.Parties parties =
-          new Handshake.Parties(
-              PacketType.getEndpointId(endpoint.postId, pair.local()),
+  private SecureChannel createChannel(Path path, byte[] publicKey, PacketSocket socket) {
+    return new SecureChannel(
+        new Handshake.Parties(
+              PacketType.getEndpointId(endpoint.postId, path.pair.local()),
               endpoint.keyPair,
-              PacketType.getEndpointId(peer.id(), pair.remote()),
-              publicKey);
-      channel =
-          new SecureChannel(
-              parties,
-              new ChannelVersion(endpoint.directory, peer.id()),
+              PacketType.getEndpointId(path.peerId, path.pair.remote()),
+              publicKey),
+              new ChannelVersion(endpoint.directory, path.peerId),
               new PeerAddress(socket, resolver, () -> {}),
               socket,
               null);
-    }
-    channel.address.setCandidates(
-        List.of(HostPort.parse(peer.getBearers().get(pair.remote()).address())), nowMillis);
-    channelsByPath.put(new Path(peer.id(), pair), channel);
+  }
+
+  /** A peer with one bearer sends nothing on an idle path, so only the directory shows its moves. */
+  private void updateAddresses(long nowMillis) {
+    channelsByPath.forEach((path, channel) -> {
+      RosterPost peer = Objects.requireNonNull(roster).getPost(path.peerId);
+      channel.address.setCandidates(
+          path.pair.remote() == 0 ? endpoint.directory.getCandidates(peer)
+            : List.of(HostPort.parse(peer.getBearers().get(path.pair.remote()).address())), nowMillis);
+    });
   }
 
   /** Returns null unless the bearer exists and is bound. */
@@ -193,31 +202,21 @@ final class BackupPaths implements Closeable {
     return channelsByPath.get(path);
   }
 
-  Collection<SecureChannel> getChannels() {
-    return channelsByPath.values();
+  @Nullable RetiredPeer findRetiredPeer(Path path) {
+    return retiredPeersByPath.get(path);
   }
 
-  /** Returns the datagram for the receiver, if {@code packet} holds one. */
-  byte @Nullable [] receivePacket(Path path, PacketSocket.Packet packet, long nowMillis) {
-    SecureChannel channel = channelsByPath.get(path);
-    PacketType type = PacketType.readType(packet.bytes());
-    if (channel == null) {
-      endpoint.primarySocket.countDrop(DropReason.UNKNOWN_POST);
-    } else if (type == PacketType.INITIATION || type == PacketType.RESPONSE) {
-      channel.receiveHandshake(packet.bytes(), packet.source(), nowMillis);
-    } else {
-      byte[] plaintext = channel.receiveEncrypted(packet.bytes(), packet.source(), nowMillis);
-      // Only an empty control packet, which is a stall heartbeat, is sent on these paths.
-      if (plaintext != null && (type == PacketType.DATA) == (plaintext.length > 0)) {
-        return plaintext;
-      }
-    }
-    return null;
+  Map<Path, SecureChannel> getChannelsByPath() {
+    return channelsByPath;
   }
 
   void runTimers(long nowMillis) {
-    if (nowMillis >= nextBindMillis && bindSockets(nowMillis)) {
-      updateChannels(nowMillis);
+    if (nowMillis >= nextBindMillis) {
+      if (bindSockets(nowMillis)) {
+        updateChannels(nowMillis);
+      } else {
+        updateAddresses(nowMillis);
+      }
     }
     channelsByPath.values().forEach(channel -> channel.runTimers(nowMillis));
   }

@@ -105,7 +105,9 @@ final class PeerAddress {
     return nowMillis - lastHeardMillis <= maxAgeMillis ? confirmed : null;
   }
 
-  /** Returns whether the peer has been silent since a packet of {@code minAgeMillis} ago. */
+  long getLastHeardMillis() { return lastHeardMillis; }
+
+/** Returns whether the peer has been silent since a packet of {@code minAgeMillis} ago. */
   boolean isUnanswered(long minAgeMillis, long nowMillis) {
     return firstUnansweredMillis != NEVER && nowMillis - firstUnansweredMillis >= minAgeMillis;
   }

@@ -138,7 +138,7 @@ public final class UdpTransport implements Network, Closeable {
     socket = new PacketSocket(bindAddress, counters);
     backupPaths =
         new BackupPaths(
-            new BackupPaths.Endpoint(localPostId, localKeyPair, socket, directory),
+            new BackupPaths.Endpoint(localPostId, localKeyPair, socket, directory, this::createRetiredPeer),
             bindAddressesByBearer,
             resolver,
             counters);
@@ -181,10 +181,7 @@ public final class UdpTransport implements Network, Closeable {
       throw new IllegalArgumentException(
           "datagram length " + datagram.length + " exceeds " + MAX_DATAGRAM_BYTES);
     }
-    SecureChannel channel =
-        pair.equals(BearerPair.PRIMARY)
-            ? channelsByPostId.get(peerId)
-            : backupPaths.findChannel(new BackupPaths.Path(peerId, pair));
+    SecureChannel channel = findChannel(new BackupPaths.Path(peerId, pair));
     if (channel == null) {
       socket.countDrop(DropReason.UNKNOWN_POST);
     } else {
@@ -216,7 +213,7 @@ public final class UdpTransport implements Network, Closeable {
    */
   public synchronized void sendStallHeartbeats(long stallStartMillis) {
     List<SecureChannel> channels = new ArrayList<>(channelsByPostId.values());
-    channels.addAll(backupPaths.getChannels());
+    channels.addAll(backupPaths.getChannelsByPath().values());
     for (SecureChannel channel : channels) {
       if (stallStartMillis - channel.getLastDataMillis() <= MAX_ACTIVE_PEER_IDLE_MILLIS) {
         channel.sendPacket(PacketType.CONTROL, STALL_HEARTBEAT, clock.getMonotonicMillis());
@@ -257,7 +254,7 @@ public final class UdpTransport implements Network, Closeable {
 
   @Override
   public synchronized void requestRoster(int peerId) {
-    SecureChannel channel = channelsByPostId.get(peerId);
+    SecureChannel channel = findLastHeardChannel(peerId);
     if (channel != null) {
       transfersByChannel
           .computeIfAbsent(channel, RosterTransfer::new)
@@ -265,7 +262,23 @@ public final class UdpTransport implements Network, Closeable {
     }
   }
 
-  /** Sets the undos that this post passes on, and the receiver that verifies those of others. */
+  private @Nullable SecureChannel findChannel(BackupPaths.Path path) {
+ return path.pair().equals(BearerPair.PRIMARY) ? channelsByPostId.get(path.peerId()) : backupPaths.findChannel(path);
+}
+
+/** Returns the channel of the path on which {@code peerId} was last heard, or else of the first. */
+private @Nullable SecureChannel findLastHeardChannel(int peerId) {
+ SecureChannel newest = channelsByPostId.get(peerId);
+ for (var entry : backupPaths.getChannelsByPath().entrySet()) {
+  if (newest != null && entry.getKey().peerId() == peerId
+     && entry.getValue().address.getLastHeardMillis() > newest.address.getLastHeardMillis()) {
+   newest = entry.getValue();
+  }
+ }
+ return newest;
+}
+
+/** Sets the undos that this post passes on, and the receiver that verifies those of others. */
   public synchronized void setUndoEndpoints(
       Supplier<List<SignedRevocation>> source, Consumer<SignedRevocation> receiver) {
     undoExchange.setEndpoints(source, receiver);
@@ -314,9 +327,7 @@ public final class UdpTransport implements Network, Closeable {
               PacketType.readSenderId(packet.bytes()),
               new BearerPair(bearerIndex, PacketType.readSenderBearer(packet.bytes())));
       byte[] datagram =
-          path.pair().equals(BearerPair.PRIMARY)
-              ? dispatchPacket(packet.bytes(), packet.source())
-              : dispatchBackupPacket(path, packet);
+          dispatchPacket(path, packet.bytes(), packet.source());
       if (datagram != null) {
         paths.add(path);
         if (receiveQueue.size() < RECEIVE_QUEUE_CAPACITY) {
@@ -328,10 +339,7 @@ public final class UdpTransport implements Network, Closeable {
     }
   }
 
-  private synchronized byte @Nullable [] dispatchBackupPacket(
-      BackupPaths.Path path, PacketSocket.Packet packet) {
-    return backupPaths.receivePacket(path, packet, clock.getMonotonicMillis());
-  }
+  
 
   private synchronized void runTimers() {
     long nowMillis = clock.getMonotonicMillis();
@@ -349,7 +357,7 @@ public final class UdpTransport implements Network, Closeable {
       federates.runTimers(nowMillis);
       retirementNotices.runTimers(nowMillis);
       retiredPeerProbes.runTimers(nowMillis);
-      lookup.announceMoves(profiles.runTimers(nowMillis), nowMillis);
+      lookup.announceMoves(profiles.runTimers(backupPaths.getChannelsByPath(), nowMillis), nowMillis);
       lookup.runTimers(nowMillis);
     }
   }
@@ -382,10 +390,7 @@ public final class UdpTransport implements Network, Closeable {
       retiredPeersByPostId.computeIfAbsent(
           post.id(),
           postId ->
-              new RetiredPeer(
-                  createChannel(postId, publicKey),
-                  retirementNotices::encodeOwnNotice,
-                  undoExchange));
+              createRetiredPeer(createChannel(postId, publicKey)));
       return;
     }
     List<HostPort> candidates = directory.getCandidates(post);
@@ -400,7 +405,11 @@ public final class UdpTransport implements Network, Closeable {
     }
   }
 
-  private SecureChannel createChannel(int postId, byte[] publicKey) {
+  private RetiredPeer createRetiredPeer(SecureChannel channel) {
+ return new RetiredPeer(channel, retirementNotices::encodeOwnNotice, undoExchange);
+}
+
+private SecureChannel createChannel(int postId, byte[] publicKey) {
     return new SecureChannel(
         new Handshake.Parties(localPostId, localKeyPair, postId, publicKey),
         new ChannelVersion(directory, postId),
@@ -410,15 +419,13 @@ public final class UdpTransport implements Network, Closeable {
   }
 
   /** Returns the datagram for the receiver, if {@code packet} holds one. */
-  private synchronized byte @Nullable [] dispatchPacket(byte[] packet, InetSocketAddress source) {
-
-    int senderId = PacketType.readSenderId(packet);
-    SecureChannel channel = channelsByPostId.get(senderId);
+  private synchronized byte @Nullable [] dispatchPacket(BackupPaths.Path path, byte[] packet, InetSocketAddress source) {
+    SecureChannel channel = findChannel(path);
     PacketType type = PacketType.readType(packet);
     if (channel == null) {
-      if (!federates.receivePacket(packet, source, clock.getMonotonicMillis())) {
+      if (!path.pair().equals(BearerPair.PRIMARY) || !federates.receivePacket(packet, source, clock.getMonotonicMillis())) {
         socket.countDrop(DropReason.UNKNOWN_POST);
-        dispatchFromNonMember(senderId, packet, source);
+        dispatchFromNonMember(path, packet, source);
       }
     } else if (AddedPeers.isCertificatePacket(packet)) {
       return null;
@@ -430,33 +437,33 @@ public final class UdpTransport implements Network, Closeable {
         return null;
       }
       if (type == PacketType.DATA || plaintext.length == 0) {
-        retirementNotices.onData(senderId);
+        retirementNotices.onData(path.peerId());
         return plaintext;
       }
-      dispatchControl(senderId, channel, new ByteReader(plaintext));
+      dispatchControl(path, channel, new ByteReader(plaintext));
     }
     return null;
   }
 
-  private void dispatchFromNonMember(int senderId, byte[] packet, InetSocketAddress source) {
-    RetiredPeer retired = retiredPeersByPostId.get(senderId);
+  private void dispatchFromNonMember(BackupPaths.Path path, byte[] packet, InetSocketAddress source) {
+ boolean isPrimary = path.pair().equals(BearerPair.PRIMARY);
+    RetiredPeer retired = isPrimary ? retiredPeersByPostId.get(path.peerId()) : backupPaths.findRetiredPeer(path);
     try {
       if (retired != null) {
         retired.receivePacket(packet, source, clock.getMonotonicMillis());
-      } else {
-        addedPeers.receivePacket(packet, source, clock.getMonotonicMillis());
+      } else if (isPrimary) { addedPeers.receivePacket(packet, source, clock.getMonotonicMillis());
       }
     } catch (MalformedDataException exception) {
       socket.countDrop(DropReason.MALFORMED);
     }
   }
 
-  private void dispatchControl(int senderId, SecureChannel channel, ByteReader reader) {
+  private void dispatchControl(BackupPaths.Path path, SecureChannel channel, ByteReader reader) {
     long nowMillis = clock.getMonotonicMillis();
     try {
       ControlMessage message = ControlMessage.readFrom(reader);
       if (message instanceof ControlMessage.Retirement retirement) {
-        retirementNotices.receiveNotice(senderId, retirement, nowMillis);
+        retirementNotices.receiveNotice(path.peerId(), retirement, nowMillis);
         undoExchange.sendUndos(channel, nowMillis);
       } else if (message instanceof ControlMessage.Undo undo) {
         undoExchange.receiveUndo(undo.revocation());
@@ -471,7 +478,7 @@ public final class UdpTransport implements Network, Closeable {
       } else if (message instanceof ControlMessage.Addresses addresses) {
         lookup.receiveAddresses(addresses);
       } else if (message instanceof ControlMessage.Profile profile) {
-        profiles.receiveProfile(senderId, channel, profile, nowMillis);
+        profiles.receiveProfile(path, channel, profile, nowMillis);
       }
     } catch (MalformedDataException exception) {
       socket.countDrop(DropReason.MALFORMED);

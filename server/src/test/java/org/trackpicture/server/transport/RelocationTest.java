@@ -82,15 +82,7 @@ class RelocationTest {
   /** Neither sends to the other until it has the new address, so no search can have found it. */
   @Test
   void runningPostsThatMoveAtOnceAreToldOfEachOther() throws IOException {
-    List<PacketSocket> publicSockets = new ArrayList<>();
-    for (Member member : cluster.members) {
-      publicSockets.add(openSocket());
-      String address =
-          HostPort.fromSocketAddress(publicSockets.get(member.id).getLocalAddress()).toString();
-      cluster.posts.set(member.id, cluster.createPost(member.id, address, false));
-    }
-    cluster.members.forEach(member -> member.transport.setRoster(cluster.getRoster()));
-    cluster.stepAction = () -> translateAddresses(publicSockets);
+    List<PacketSocket> publicSockets = startTranslation();
     deliverBetweenAll("before");
 
     publicSockets.set(0, openSocket());
@@ -102,6 +94,35 @@ class RelocationTest {
     cluster.deliverText(0, 1, "after");
     assertThat(first.transport.takeMovedPeerIds()).containsExactly(1);
     assertThat(cluster.members.get(2).transport.takeMovedPeerIds()).containsExactly(0, 1);
+  }
+
+  @Test
+  void postsThatMoveOneAtATimeAndTalkOnlyToAHubLearnEachOthersAddresses() throws IOException {
+    List<PacketSocket> publicSockets = startTranslation();
+    deliverBetweenAll("before");
+
+    for (Member member : List.of(first, second)) {
+      publicSockets.set(member.id, openSocket());
+      cluster.deliverText(member.id, 2, "moved");
+      cluster.runFor(10_000);
+    }
+
+    assertThat(first.directory.getAddress(cluster.posts.get(1))).isEqualTo(HostPort.fromSocketAddress(publicSockets.get(1).getLocalAddress()).toString());
+    assertThat(second.directory.getAddress(cluster.posts.get(0))).isEqualTo(HostPort.fromSocketAddress(publicSockets.get(0).getLocalAddress()).toString());
+  }
+
+  /** Returns the sockets at which the roster has the posts. Replacing one moves its post. */
+  private List<PacketSocket> startTranslation() throws IOException {
+    List<PacketSocket> publicSockets = new ArrayList<>();
+    for (Member member : cluster.members) {
+      publicSockets.add(openSocket());
+      String address =
+          HostPort.fromSocketAddress(publicSockets.get(member.id).getLocalAddress()).toString();
+      cluster.posts.set(member.id, cluster.createPost(member.id, address, false));
+    }
+    cluster.members.forEach(member -> member.transport.setRoster(cluster.getRoster()));
+    cluster.stepAction = () -> translateAddresses(publicSockets);
+return publicSockets;
   }
 
   /** Passes each packet from its sender's public socket to its receiver's transport. */
