@@ -11,6 +11,7 @@ import org.trackpicture.lab.simulator.FederationSimulation;
 import org.trackpicture.lab.simulator.LivenessSimulation;
 import org.trackpicture.lab.simulator.SeedRunner;
 import org.trackpicture.lab.simulator.Simulation;
+import org.trackpicture.lab.simulator.SiteSimulation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -43,7 +44,8 @@ final class LabSimulateCommand implements Callable<Integer> {
 
   @Option(
       names = "--liveness",
-      description = "Fail one post per seed, also partly, and require every shard to keep saving.")
+      description =
+          "Per seed, fail one post, and then a site or a bearer. Every shard must keep saving.")
   private boolean checksLiveness;
 
   @Option(names = "--federation", description = "Run two or three federated clusters per seed.")
@@ -82,9 +84,9 @@ final class LabSimulateCommand implements Callable<Integer> {
 
   private Simulation.Outcome runSeed(long seed, @Nullable Consumer<String> traceOutput) {
     if (isFederated) return FederationSimulation.runSeed(seed, traceOutput);
-    return checksLiveness
-        ? LivenessSimulation.runSeed(seed, traceOutput)
-        : Simulation.runSeed(seed, traceOutput);
+    if (!checksLiveness) return Simulation.runSeed(seed, traceOutput);
+    Simulation.Outcome outcome = LivenessSimulation.runSeed(seed, traceOutput);
+    return outcome.failure() != null ? outcome : SiteSimulation.runSeed(seed, traceOutput);
   }
 
   private void recordOutcome(Simulation.Outcome outcome, PrintWriter output) {

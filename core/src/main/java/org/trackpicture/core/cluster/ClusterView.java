@@ -80,6 +80,14 @@ public interface ClusterView {
   }
 
   /**
+   * Returns whether {@code postId} has become a radio so recently that its roles are still moving,
+   * and its link may soon recover.
+   */
+  default boolean hasLinkJustFallen(int postId) {
+    return isDegraded(postId);
+  }
+
+  /**
    * Returns whether this post is a radio and {@code postId} is not. A radio that reaches one fast
    * post gets a relay, and waits for it: sessions with all of them would fill its link.
    */

@@ -1,7 +1,9 @@
 package org.trackpicture.core.cluster;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.Links;
@@ -22,6 +24,7 @@ public final class Membership implements ClusterView {
   private final PlacementPlanner planner;
   private final ClusterClock clusterClock;
   private final Stability stability = new Stability();
+  private final Map<Integer, Long> fastAtMillisByPost = new HashMap<>();
   private int freeTrackCount = Integer.MAX_VALUE;
 
   public Membership(
@@ -67,6 +70,9 @@ public final class Membership implements ClusterView {
     }
     for (int postId = 0; postId < getRoster().posts().size(); postId++) {
       stability.recordEligibility(postId, isEligible(postId), nowMillis);
+      if (getAnnouncement(postId) != null && !isRadio(postId)) {
+        fastAtMillisByPost.put(postId, nowMillis);
+      }
     }
     planner.refreshPlan();
   }
@@ -272,6 +278,13 @@ public final class Membership implements ClusterView {
   @Override
   public boolean isRadio(int postId) {
     return announcements.isRadio(postId);
+  }
+
+  @Override
+  public boolean hasLinkJustFallen(int postId) {
+    return isDegraded(postId)
+        && fastAtMillisByPost.getOrDefault(postId, Long.MIN_VALUE)
+            > clock.getMonotonicMillis() - PlacementPlanner.RATE_MEMORY_MILLIS;
   }
 
   @Override

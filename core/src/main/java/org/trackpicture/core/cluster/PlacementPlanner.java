@@ -28,7 +28,7 @@ import org.trackpicture.core.placement.ShardDemand;
 /** Gives this post's view to the {@link PlacementPolicy}, and tells which of its results last. */
 public final class PlacementPlanner {
   /** Congestion lowers a link's measured rate for less than this. */
-  private static final long RATE_MEMORY_MILLIS = 30_000;
+  static final long RATE_MEMORY_MILLIS = 30_000;
 
   /** The time that a plan takes grows with the square of the roster. */
   private static final long INTERVAL_PER_POST_MILLIS = 20;
@@ -275,13 +275,13 @@ public final class PlacementPlanner {
         idsByName.values().stream().filter(membership::takesStreams).collect(Collectors.toSet()));
   }
 
-  /** The roster keeps the first rate of a post that has relocated to a radio. */
+  /** The roster keeps the first rate of a post that has relocated to another class of link. */
   private boolean hasLastingRadioQuorum() {
     Roster roster = localPost.getRoster();
     if (roster.countVoters(membership::isRadio) < roster.getQuorumSize()) {
       noRadioQuorumAtMillis = clock.getMonotonicMillis();
     }
-    return roster.hasRadioQuorum()
+    return roster.isQuorum(postId -> membership.isRadio(postId) && !membership.isDegraded(postId))
         || clock.getMonotonicMillis() - noRadioQuorumAtMillis > RATE_MEMORY_MILLIS;
   }
 
@@ -340,7 +340,7 @@ public final class PlacementPlanner {
   private boolean expectsTakeover(int ownerId, int standbyId, int homeId) {
     return membership.isEligible(standbyId)
         && (membership.isImpaired(ownerId)
-            || (membership.isDegraded(ownerId)
+            || (membership.hasLinkJustFallen(ownerId)
                 && ownerId != homeId
                 && !membership.isRadio(standbyId)));
   }

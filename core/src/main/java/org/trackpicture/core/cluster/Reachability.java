@@ -111,11 +111,20 @@ public final class Reachability {
 
   public void refreshReachability(int relayId, int secondStandbyId) {
     updateMonitoring(relayId, secondStandbyId);
-    heardNeighbours = selectPeers(peerId -> isNeighbour(peerId) && isResponsive(peerId));
+    heardNeighbours =
+        selectPeers(peerId -> isNeighbour(peerId) && isResponsive(peerId) && !isLostToSite(peerId));
     reachable = expandNeighbours(peerId -> true, Beacon::twoHops);
     quorumContact = isQuorum(reachable);
     sendBeacons(
         expandNeighbours(peerId -> true, Beacon::oneHop), hubSelector.isRelayHeard(relayId));
+  }
+
+  /** A site that only receives is cut off, and must not end epochs that it cannot replace. */
+  private boolean isLostToSite(int peerId) {
+    Roster roster = localPost.getRoster();
+    return links.isUnheardBy(peerId)
+        && !roster.getPost(localPost.getPostId()).site().isEmpty()
+        && !roster.shareSite(localPost.getPostId(), peerId);
   }
 
   boolean isRelayHeard(int relayId) {

@@ -87,7 +87,7 @@ public final class Ingress {
 
   private BiConsumer<ShardRequests, Consumer<List<Result>>> localOwner =
       (requests, onResults) -> {};
-  private long onPrimaryMillis;
+
   private long nextBatchId;
   private int pendingRequestCount;
   private long earliestDeadlineMillis = Long.MAX_VALUE;
@@ -245,7 +245,7 @@ public final class Ingress {
     if (checkInterval.isDue(nowMillis, TimeBase.REFRESH_INTERVAL_MILLIS) || routesChanged) {
       routesChanged = false;
       recordRoutableShards(nowMillis);
-      onPrimaryMillis = links.getBearerStatus().current() == 0 ? nowMillis : onPrimaryMillis;
+
       if (router.refreshRoutes() || hasOutdatedRoute || nowMillis >= earliestDeadlineMillis) {
         checkBatches(nowMillis);
       }
@@ -266,9 +266,7 @@ public final class Ingress {
 
   /** A post that has just changed to a backup bearer needs a round trip to hear its peers again. */
   private boolean isCutOff() {
-    return !view.hasQuorumContact()
-        && (links.getBearerStatus().current() == 0
-            || clock.getMonotonicMillis() - onPrimaryMillis > TimeBase.ROUND_TRIP_BOUND_MILLIS);
+    return !view.hasQuorumContact() && !links.isFailingOver();
   }
 
   private void recordRoutableShards(long nowMillis) {

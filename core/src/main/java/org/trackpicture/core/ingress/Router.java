@@ -187,7 +187,7 @@ final class Router {
   /** Returns whether {@code route} leads to a slow owner whose standby is about to take over. */
   boolean awaitsRelief(int shard, Route route) {
     int targetId = route.target().postId();
-    Grant grant = view.isDegraded(targetId) ? getExpectedGrant(shard) : null;
+    Grant grant = view.hasLinkJustFallen(targetId) ? getExpectedGrant(shard) : null;
     return grant != null
         && view.isAlive(grant.standby())
         && !view.isRadio(grant.standby().postId())

@@ -26,6 +26,9 @@ final class CapacityMeter {
   /** Keeps a link near the limit from changing its class with every test. */
   private static final double MIN_PASSING_KBPS = 1.2 * AccessLink.SLOW_KBPS;
 
+  /** A path that is configured below that limit passes at this fraction of its rate. */
+  private static final double FULL_RATE_FRACTION = 0.9;
+
   private static final double USABLE_FRACTION = 0.85;
   private static final int MAX_GAP_MILLIS = 500;
   private static final int MIN_REPLY_INTERVAL_MILLIS = 1000;
@@ -43,10 +46,15 @@ final class CapacityMeter {
   }
 
   void transmitTrain(boolean isReply) {
+    int pathKbps = isReply ? 0 : getPathKbps();
     for (int index = 0; index < TRAIN_LENGTH; index++) {
       counters.sent.addSection(TrafficCounters.Kind.PADDING, Datagram.CapacityProbe.PADDING_BYTES);
-      peer.transmitDatagram(new Datagram.CapacityProbe(isReply), Route.DIRECT);
+      peer.transmitDatagram(new Datagram.CapacityProbe(isReply, pathKbps), Route.DIRECT);
     }
+  }
+
+  private int getPathKbps() {
+    return Math.min(peer.getAccessLink().configuredKbps, peer.paths.getRemoteKbps(peer.getPair()));
   }
 
   /** Returns the usable rate if {@code probe} completes a test that both directions passed. */
@@ -63,13 +71,20 @@ final class CapacityMeter {
         dispersionMillis < MIN_MEASURABLE_MILLIS
             ? Double.POSITIVE_INFINITY
             : (double) TIMED_BITS / dispersionMillis;
-    if (arrivalCount != BURST_COUNT + TIMED_COUNT || rateKbps < MIN_PASSING_KBPS) {
+    int pathKbps = probe.isReply() ? getPathKbps() : probe.pathKbps();
+    double passingKbps =
+        pathKbps < AccessLink.SLOW_KBPS
+            ? MIN_PASSING_KBPS
+            : Math.min(MIN_PASSING_KBPS, FULL_RATE_FRACTION * pathKbps);
+    if (arrivalCount != BURST_COUNT + TIMED_COUNT || rateKbps < passingKbps) {
       return OptionalDouble.empty();
     }
     if (!probe.isReply() && nowMillis >= nextReplyMillis) {
       nextReplyMillis = nowMillis + MIN_REPLY_INTERVAL_MILLIS;
       transmitTrain(true);
     }
-    return probe.isReply() ? OptionalDouble.of(USABLE_FRACTION * rateKbps) : OptionalDouble.empty();
+    return probe.isReply()
+        ? OptionalDouble.of(Math.max(AccessLink.SLOW_KBPS, USABLE_FRACTION * rateKbps))
+        : OptionalDouble.empty();
   }
 }

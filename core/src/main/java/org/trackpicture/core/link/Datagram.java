@@ -2,6 +2,7 @@ package org.trackpicture.core.link;
 
 import static org.trackpicture.core.wire.MalformedDataException.checkRange;
 
+import java.nio.ByteBuffer;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -49,7 +50,8 @@ sealed interface Datagram
     }
   }
 
-  record CapacityProbe(boolean isReply) implements Datagram {
+  /** The padding starts with {@code pathKbps}, the configured rate of the tested path, or 0. */
+  record CapacityProbe(boolean isReply, int pathKbps) implements Datagram {
     static final int PADDING_BYTES = Network.MAX_DATAGRAM_BYTES - 4;
 
     @Override
@@ -57,14 +59,15 @@ sealed interface Datagram
       return new ByteWriter()
           .writeEnum(DatagramKind.CAPACITY_PROBE)
           .writeBoolean(isReply)
-          .writeBytes(new byte[PADDING_BYTES])
+          .writeBytes(ByteBuffer.allocate(PADDING_BYTES).putInt(pathKbps).array())
           .toByteArray();
     }
 
     static CapacityProbe readFrom(ByteReader reader) {
-      CapacityProbe probe = new CapacityProbe(reader.readBoolean());
-      checkRange("padding length", reader.readBytes().length, PADDING_BYTES, PADDING_BYTES);
-      return probe;
+      boolean isReply = reader.readBoolean();
+      byte[] padding = reader.readBytes();
+      checkRange("padding length", padding.length, PADDING_BYTES, PADDING_BYTES);
+      return new CapacityProbe(isReply, ByteBuffer.wrap(padding).getInt());
     }
   }
 

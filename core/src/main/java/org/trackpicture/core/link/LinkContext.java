@@ -1,6 +1,7 @@
 package org.trackpicture.core.link;
 
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -24,4 +25,5 @@ record LinkContext(
     Supplier<ClockReading> ownClockReading,
     IntUnaryOperator intermediateSelector,
     IntFunction<Peer> peersById,
-    IntSupplier maxMessageBytes) {}
+    IntSupplier maxMessageBytes,
+    IntPredicate isSessionIrreplaceable) {}

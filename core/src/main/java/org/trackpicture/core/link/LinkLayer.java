@@ -100,7 +100,8 @@ public final class LinkLayer implements Links {
             () -> ownClockReading,
             this::selectIntermediate,
             peerId -> getLink(peerId).peer,
-            () -> maxMessageBytes);
+            () -> maxMessageBytes,
+            this::isSessionIrreplaceable);
     absentLink = new PeerLink(localPostId, context, activeMillis);
     setRoster(roster);
   }
@@ -188,7 +189,8 @@ public final class LinkLayer implements Links {
     long turnMillis = activeMillis + SUSPENSION_MILLIS;
     for (PeerLink link : links) {
       link.peer.paths.announceBearer();
-      if (link.isSuspended() || (current.isSlow() && !previous.isSlow())) {
+      if (link.isSuspended()
+          || (current.isSlow() && !previous.isSlow() && !isSessionIrreplaceable(link.peer.id))) {
         link.suspendUntil(
             expectsRelay && current.isSlow() ? turnMillis : activeMillis + DRAIN_MILLIS / 2);
         turnMillis += RESUMPTION_SPACING_BITS / current.configuredKbps;
@@ -206,8 +208,20 @@ public final class LinkLayer implements Links {
   private void discardBacklog() {
     if (peers.stream().filter(peer -> !peer.isSlow() && isHeard(peer.id)).count()
         >= MIN_FAST_PEER_COUNT) {
-      links.forEach(link -> link.suspendUntil(activeMillis + DRAIN_MILLIS));
+      links.stream()
+          .filter(link -> !isSessionIrreplaceable(link.peer.id))
+          .forEach(link -> link.suspendUntil(activeMillis + DRAIN_MILLIS));
     }
+  }
+
+  /**
+   * A new session ends the epochs of two partners. Their site can be cut off at this moment, which
+   * shows only later, and could then start no others.
+   */
+  private boolean isSessionIrreplaceable(int peerId) {
+    return roster.shareSite(localPostId, peerId)
+        && findLink(peerId).peer.detector.getSharedInterest() == Interest.PAIR
+        && !roster.isQuorum(postId -> roster.shareSite(localPostId, postId));
   }
 
   /** Lowers the limit for a received message, before the first session. */
@@ -437,6 +451,11 @@ public final class LinkLayer implements Links {
   }
 
   @Override
+  public long getLastAnsweredMillis(int peerId) {
+    return findLink(peerId).peer.lastAnsweredMillis;
+  }
+
+  @Override
   public long getLastConfirmedMillis(int peerId) {
     return findLink(peerId).peer.lastConfirmedMillis;
   }
@@ -492,6 +511,11 @@ public final class LinkLayer implements Links {
   @Override
   public BearerStatus getBearerStatus() {
     return bearers.getStatus(activeMillis);
+  }
+
+  @Override
+  public boolean isFailingOver() {
+    return bearers.isFailingOver(activeMillis);
   }
 
   @Override

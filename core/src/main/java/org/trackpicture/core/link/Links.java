@@ -137,6 +137,9 @@ public interface Links {
    */
   long getLastConfirmedMillis(int peerId);
 
+  /** Returns when this post sent the newest datagram that {@code peerId} has acknowledged, or 0. */
+  long getLastAnsweredMillis(int peerId);
+
   /** Returns the smoothed round trip, or a conservative estimate before the first sample. */
   long getRoundTripMillis(int peerId);
 
@@ -159,6 +162,14 @@ public interface Links {
   int getPeerKbps(int peerId);
 
   BearerStatus getBearerStatus();
+
+  /**
+   * Returns whether this post has just left a failed bearer, so that its new sessions can still
+   * lack a quorum.
+   */
+  default boolean isFailingOver() {
+    return false;
+  }
 
   /** Returns the path to {@code peerId}, or null if the two posts share no network. */
   @Nullable BearerPair getBearerPair(int peerId);

@@ -10,8 +10,9 @@ import org.trackpicture.core.host.TimeBase;
 
 /**
  * This post's bearers, in order of preference, and the choice of the current one. That fails if it
- * is silent, or if a later one reaches over twice as many peers. Only the time in which another
- * bearer is heard counts, so a pause or an outage of all bearers changes nothing.
+ * is silent, if a later one reaches over twice as many peers, or if it is lossy and a later one is
+ * not. Only the time in which another bearer is heard counts, so a pause or an outage of all
+ * bearers changes nothing.
  *
  * <p>Times are on the clock of the {@link FailureDetector} unless their name says otherwise.
  */
@@ -26,6 +27,13 @@ final class LocalBearers {
 
   /** A longer gap between arrivals is an outage. */
   private static final long MAX_GAP_MILLIS = 1_000;
+
+  /**
+   * A bearer on which nothing at all arrives has failed after this, however rare other arrivals
+   * are. It exceeds one outage's gap, and the time in which all bearers return from it.
+   */
+  private static final long MAX_SILENCE_MILLIS =
+      MAX_GAP_MILLIS + TimeBase.ROUND_TRIP_BOUND_MILLIS + MIN_TIMEOUT_MILLIS;
 
   private static final int MISSED_HEARTBEAT_COUNT = 4;
 
@@ -47,8 +55,13 @@ final class LocalBearers {
   private long revision;
   private long lastArrivalMillis = NEVER;
   private long silentMillis;
+
+  /** Like {@link #silentMillis}, but a gap counts for up to {@link #MAX_GAP_MILLIS}. */
+  private long longSilenceMillis;
+
   private long unusableMillis;
   private long returnedAtMillis = NEVER;
+  private long failedAtMillis = NEVER;
   private long returnDelayMillis;
 
   LocalBearers(
@@ -95,6 +108,10 @@ final class LocalBearers {
     return bearers.get(currentIndex);
   }
 
+  boolean isFailingOver(long nowMillis) {
+    return nowMillis - failedAtMillis <= TimeBase.ROUND_TRIP_BOUND_MILLIS;
+  }
+
   PathProbe createProbe(boolean isReply) {
     return new PathProbe(processId, revision, currentIndex, isReply);
   }
@@ -103,12 +120,19 @@ final class LocalBearers {
     return lastArrivalMillis;
   }
 
+  /** Returns whether the current bearer is so quiet that the others are needed for a comparison. */
+  boolean isCurrentInDoubt(long nowMillis) {
+    return nowMillis - arrivalMillis[currentIndex] > MAX_GAP_MILLIS;
+  }
+
   void recordArrival(int index, long nowMillis) {
     long gapMillis = nowMillis - lastArrivalMillis;
     long stepMillis = Math.min(gapMillis, MAX_STEP_MILLIS);
     lastArrivalMillis = nowMillis;
     arrivalMillis[index] = nowMillis;
     silentMillis = index == currentIndex ? 0 : silentMillis + stepMillis;
+    longSilenceMillis =
+        index == currentIndex ? 0 : longSilenceMillis + Math.min(gapMillis, MAX_GAP_MILLIS);
     // After an outage, the first reply can need the transport's handshake too.
     unusableMillis =
         gapMillis > MAX_GAP_MILLIS
@@ -121,13 +145,19 @@ final class LocalBearers {
     int stableIndex = currentIndex;
     int alternativeIndex = currentIndex;
     int maxLaterCount = 0;
+    int maxCleanCount = 0;
     boolean isCurrentUsable = false;
     for (int index = bearers.size() - 1; index >= 0; index--) {
       int peerCount = 0;
       for (Peer peer : peers) {
         peerCount += peer.paths.isAnsweringOn(index, nowMillis) ? 1 : 0;
       }
-      boolean isUsable = peerCount > 0 && 2 * peerCount >= maxLaterCount;
+      boolean isLossy = isLossy(index, peers, nowMillis);
+      boolean isUsable =
+          peerCount > 0
+              && 2 * peerCount >= maxLaterCount
+              && !(isLossy && 2 * maxCleanCount >= peerCount);
+      maxCleanCount = Math.max(maxCleanCount, isLossy ? 0 : peerCount);
       maxLaterCount = Math.max(maxLaterCount, peerCount);
       isCurrentUsable |= isUsable && index == currentIndex;
       if (index != currentIndex && isUsable && nowMillis - arrivalMillis[index] <= MAX_GAP_MILLIS) {
@@ -142,11 +172,15 @@ final class LocalBearers {
     if (isCurrentUsable || alternativeIndex == currentIndex) {
       unusableMillis = Math.min(0, unusableMillis);
     }
-    boolean hasFailed = unusableMillis >= TimeBase.ROUND_TRIP_BOUND_MILLIS || isSilent(nowMillis);
+    boolean hasFailed =
+        unusableMillis >= TimeBase.ROUND_TRIP_BOUND_MILLIS
+            || longSilenceMillis >= MAX_SILENCE_MILLIS
+            || isSilent(nowMillis);
     int nextIndex = hasFailed ? alternativeIndex : stableIndex;
     if (nextIndex < currentIndex) {
       returnedAtMillis = nowMillis;
     } else if (nextIndex > currentIndex) {
+      failedAtMillis = nowMillis;
       returnDelayMillis =
           nowMillis - returnedAtMillis < MAX_RETURN_DELAY_MILLIS
               ? Math.min(MAX_RETURN_DELAY_MILLIS, 2 * returnDelayMillis)
@@ -155,12 +189,31 @@ final class LocalBearers {
     setCurrent(nextIndex);
   }
 
+  /**
+   * Returns whether most of several peers lose many datagrams on a bearer, which is then its fault.
+   */
+  private static boolean isLossy(int index, List<Peer> peers, long nowMillis) {
+    int lossyCount = 0;
+    int cleanCount = 0;
+    for (Peer peer : peers) {
+      if (peer.paths.isAnsweringOn(index, nowMillis)) {
+        if (peer.paths.isLossyOn(index)) {
+          lossyCount++;
+        } else {
+          cleanCount++;
+        }
+      }
+    }
+    return lossyCount >= MIN_PEER_COUNT && lossyCount > cleanCount;
+  }
+
   private void setCurrent(int index) {
     if (index != currentIndex) {
       counters.bearerChanges.add(1);
       currentIndex = index;
       revision++;
       silentMillis = 0;
+      longSilenceMillis = 0;
       unusableMillis = -TimeBase.ROUND_TRIP_BOUND_MILLIS;
     }
   }

@@ -29,11 +29,20 @@ final class PathSelector {
 
   private static final int ANNOUNCEMENT_COUNT = 2;
 
+  /** A loss of a third in one direction is below this, and a radio's usual loss far above it. */
+  private static final double MIN_REPLY_FRACTION = 0.75;
+
+  /** The weight that a probe or a reply keeps with each further probe. */
+  private static final double PROBE_DECAY = 0.96;
+
   private static final class Path {
     final BearerPair pair;
     final int remoteKbps;
     long nextProbeMillis = NEVER;
+    long lastProbeMillis = NEVER;
     int announcementCount;
+    double probeWeight;
+    double replyWeight;
 
     /** When the path last worked in both directions. */
     long contactMillis = NEVER;
@@ -102,6 +111,7 @@ final class PathSelector {
   /** Answers {@code probe}. Returns whether the peer has changed its bearer. */
   boolean recordProbe(PathProbe probe, BearerPair pair, long nowMillis) {
     if (probe.isReply()) {
+      countReply(findPath(pair), nowMillis);
       recordAnswer(pair, 0, nowMillis);
     } else if (findPath(pair) != null) {
       transmitProbe(pair, true);
@@ -111,6 +121,36 @@ final class PathSelector {
       report = probe;
     }
     return report.currentBearer() != previousBearer;
+  }
+
+  /** The probes that an outage has lost say nothing about the path after it. */
+  private void countReply(@Nullable Path path, long nowMillis) {
+    if (path != null) {
+      boolean endsOutage =
+          nowMillis - path.contactMillis > 2L * MISSED_REPLY_COUNT * getIntervalMillis(path);
+      path.probeWeight = endsOutage ? 1 : path.probeWeight;
+      path.replyWeight = endsOutage ? 1 : path.replyWeight + 1;
+    }
+  }
+
+  /**
+   * Returns whether every path from that bearer loses so many datagrams that it could carry no
+   * role.
+   */
+  boolean isLossyOn(int bearerIndex) {
+    return paths.stream()
+        .filter(path -> path.pair.local() == bearerIndex)
+        .allMatch(
+            path ->
+                hasHeartbeats(path)
+                    ? peer.progress.isLossy()
+                    : path.replyWeight + 1 < MIN_REPLY_FRACTION * path.probeWeight);
+  }
+
+  private boolean hasHeartbeats(Path path) {
+    return path.pair.equals(peer.getPair())
+        && peer.route.isDirect()
+        && peer.detector.getSharedInterest() != null;
   }
 
   /** Records an answer to a datagram that arrived {@code holdMillis} before the peer answered. */
@@ -157,18 +197,22 @@ final class PathSelector {
         // The phase differs between peers, so that a bearer gets its replies evenly.
         path.nextProbeMillis = nowMillis + context.random().nextLong(getIntervalMillis(path));
       }
-      if (nowMillis < path.nextProbeMillis) {
+      boolean isUrgent =
+          bearers.isCurrentInDoubt(nowMillis)
+              && path.pair.local() != bearers.getCurrent().index
+              && path.lastProbeMillis != NEVER
+              && nowMillis - path.lastProbeMillis >= getIdleIntervalMillis(path);
+      if (nowMillis < path.nextProbeMillis && !isUrgent) {
         continue;
       }
       boolean announces = path.announcementCount > 0;
-      boolean hasHeartbeats =
-          path.pair.equals(peer.getPair())
-              && peer.route.isDirect()
-              && peer.detector.getSharedInterest() != null;
-      if (announces || !hasHeartbeats) {
+      if (announces || !hasHeartbeats(path)) {
+        path.probeWeight = PROBE_DECAY * path.probeWeight + 1;
+        path.replyWeight *= PROBE_DECAY;
         transmitProbe(path.pair, false);
       }
       path.announcementCount -= announces ? 1 : 0;
+      path.lastProbeMillis = nowMillis;
       path.nextProbeMillis =
           nowMillis + (announces ? TimeBase.RELAY_HEARTBEAT_MILLIS : getIntervalMillis(path));
     }
@@ -187,10 +231,14 @@ final class PathSelector {
             && ((current.isSlow() && path.pair.local() == current.index)
                 || (path.remoteKbps < AccessLink.SLOW_KBPS
                     && path.pair.remote() == report.currentBearer()));
-    long spacingMillis = context.postCount().getAsInt() * PROBE_SPACING_BITS / getKbps(path.pair);
     return Math.min(
-        MAX_PROBE_INTERVAL_MILLIS,
-        Math.max(TimeBase.HEARTBEAT_MILLIS, spacingMillis) * (isBusy ? BUSY_BEARER_FACTOR : 1));
+        MAX_PROBE_INTERVAL_MILLIS, getIdleIntervalMillis(path) * (isBusy ? BUSY_BEARER_FACTOR : 1));
+  }
+
+  private long getIdleIntervalMillis(Path path) {
+    return Math.max(
+        TimeBase.HEARTBEAT_MILLIS,
+        context.postCount().getAsInt() * PROBE_SPACING_BITS / getKbps(path.pair));
   }
 
   private @Nullable Path findPath(@Nullable BearerPair pair) {

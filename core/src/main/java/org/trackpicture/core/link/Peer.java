@@ -26,6 +26,9 @@ final class Peer {
   /** See {@link Links#getLastConfirmedMillis}. */
   long lastConfirmedMillis;
 
+  /** See {@link Links#getLastAnsweredMillis}. */
+  long lastAnsweredMillis;
+
   /** See {@link LinkLayer#setPeerLinkKbps}. */
   int announcedKbps = Integer.MAX_VALUE;
 

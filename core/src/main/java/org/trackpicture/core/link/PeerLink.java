@@ -130,7 +130,8 @@ final class PeerLink {
       if (!wasSlow
           && peer.isSlow()
           && peer.identity.isConfirmed()
-          && !Objects.equals(lastArrivalPair, peer.getPair())) {
+          && !Objects.equals(lastArrivalPair, peer.getPair())
+          && !context.isSessionIrreplaceable().test(peer.id)) {
         restartSession();
       }
     }
@@ -354,6 +355,7 @@ final class PeerLink {
     if (acknowledgement != null && !mayBeStale) {
       long echoedMillis = peer.path.applyFeedback(acknowledgement.feedback(), nowMillis);
       if (echoedMillis != 0) {
+        peer.lastAnsweredMillis = Math.max(peer.lastAnsweredMillis, echoedMillis);
         long roundTripMillis = nowMillis - echoedMillis - acknowledgement.feedback().holdMillis();
         peer.progress.recordRoundTrip(Math.max(0, roundTripMillis), nowMillis);
         peer.clocks.recordExchange(

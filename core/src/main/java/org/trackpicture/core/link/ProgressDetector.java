@@ -105,6 +105,10 @@ final class ProgressDetector {
     }
   }
 
+  boolean isLossy() {
+    return isLossy;
+  }
+
   PathQuality getQuality() {
     return quality;
   }

@@ -72,7 +72,8 @@ public final class OwnershipFactory {
             recordLog,
             membership,
             partnerMonitor,
-            dissemination.getRelaySelector()::predictRelayId);
+            dissemination.getRelaySelector()::predictRelayId,
+            dissemination::getWatermark);
 
     pacer = new TransferPacer(clock, links, membership);
     unsavedBytes = new UnsavedBytes(membership::getLinkKbps);

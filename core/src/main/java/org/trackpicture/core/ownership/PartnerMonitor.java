@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.Incarnation;
@@ -153,6 +154,7 @@ final class PartnerMonitor {
     long nowMillis = clock.getMonotonicMillis();
     if (!localPost.getRoster().isMember(postId)
         || !localPost.isNewest(partner)
+        || isDeafWithItsSite(postId)
         || (silence != null
             && nowMillis >= Math.max(silence.suspectedAtMillis, silence.graceEndMillis)
             && !defersTo(postId, silence.suspectedAtMillis))) {
@@ -176,6 +178,24 @@ final class PartnerMonitor {
     return links.isSilent(postId) ? Verdict.SILENT : Verdict.HEALTHY;
   }
 
+  /**
+   * A post that still hears its site announces no impairment, but it misses what a quorum has
+   * answered.
+   */
+  private boolean isDeafWithItsSite(int partnerId) {
+    Roster roster = localPost.getRoster();
+    long sinceMillis =
+        links.getLastAnsweredMillis(partnerId) + TimeBase.ROUND_TRIP_BOUND_MILLIS / 2;
+    return links.isUnheardBy(partnerId)
+        && clock.getMonotonicMillis() - outageAtMillis > TimeBase.VOTE_BOUND_MILLIS
+        && !roster.getPost(partnerId).site().isEmpty()
+        && !roster.shareSite(localPost.getPostId(), partnerId)
+        && roster.isQuorum(
+            postId ->
+                postId == localPost.getPostId()
+                    || links.getLastAnsweredMillis(postId) > sinceMillis);
+  }
+
   /** Returns whether {@code candidate} cannot complete its copy soon. */
   boolean isUnusable(Incarnation candidate) {
     return assessPartner(candidate) == Verdict.FAILED
@@ -197,28 +217,40 @@ final class PartnerMonitor {
 
   /** Returns whether {@code partner} is heard, but cannot do its work through its own fault. */
   boolean isFailing(Incarnation partner) {
-    return ((membership.isImpaired(partner.postId()) && !mayBeCutOffWith(partner.postId()))
+    return (membership.isImpaired(partner.postId())
             || (hasStalledDisk(partner.postId()) && !hasStalledDisk(localPost.getPostId())))
         && membership.getSelfAssessment().hasRecovered();
   }
 
   /**
    * Returns whether an outage of the whole site can explain the impairment of {@code partnerId}.
-   * The beacons show that only later, and a seal would stop the shard until the quorum returns.
    */
   boolean mayBeCutOffWith(int partnerId) {
+    return localPost.getRoster().shareSite(localPost.getPostId(), partnerId)
+        && membership.isImpaired(partnerId)
+        && mayBeSiteCutOffSince(
+            impairedAtMillisByPost.getOrDefault(partnerId, clock.getMonotonicMillis()));
+  }
+
+  /** Returns a time at which a fault of {@code partner} that has just been noticed had begun. */
+  long getFaultMillis(Incarnation partner) {
+    return Math.max(
+        clock.getMonotonicMillis() - TimeBase.ROUND_TRIP_BOUND_MILLIS,
+        links.getLastHeardMillis(partner.postId()) + OUTAGE_SPREAD_MILLIS);
+  }
+
+  /**
+   * Returns whether this post's site can have lost the quorum by {@code faultMillis}, although the
+   * beacons do not show that yet. An answer from outside to a later datagram rules it out.
+   */
+  boolean mayBeSiteCutOffSince(long faultMillis) {
     Roster roster = localPost.getRoster();
-    if (!roster.shareSite(localPost.getPostId(), partnerId) || !membership.isImpaired(partnerId)) {
-      return false;
-    }
-    long nowMillis = clock.getMonotonicMillis();
-    long impairedAtMillis = impairedAtMillisByPost.getOrDefault(partnerId, nowMillis);
-    return nowMillis - impairedAtMillis < DEFERRAL_MILLIS
+    int localId = localPost.getPostId();
+    IntPredicate hasAnswered = peerId -> links.getLastAnsweredMillis(peerId) > faultMillis;
+    return clock.getMonotonicMillis() - faultMillis < DEFERRAL_MILLIS
+        && !roster.isQuorum(postId -> postId == localId || hasAnswered.test(postId))
         && localPost.getPeerIds().stream()
-            .noneMatch(
-                peerId ->
-                    !roster.shareSite(partnerId, peerId)
-                        && links.getLastHeardMillis(peerId) > impairedAtMillis);
+            .noneMatch(peerId -> !roster.shareSite(localId, peerId) && hasAnswered.test(peerId));
   }
 
   boolean hasStalledDisk(int postId) {

@@ -2,9 +2,11 @@ package org.trackpicture.core.ownership;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -16,6 +18,7 @@ import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.placement.Plan;
+import org.trackpicture.core.track.Generations;
 
 /** Decides when this post makes the moves that the {@link Plan} has for its shards. */
 final class Placement {
@@ -34,6 +37,7 @@ final class Placement {
   private final PartnerMonitor partnerMonitor;
   private final PlacementPlanner planner;
   private final IntSupplier relayPredictor;
+  private final IntToLongFunction watermarkByShard;
   private long nextMoveMillis;
 
   Placement(
@@ -42,7 +46,9 @@ final class Placement {
       RecordLog recordLog,
       Membership membership,
       PartnerMonitor partnerMonitor,
-      IntSupplier relayPredictor) {
+      IntSupplier relayPredictor,
+      IntToLongFunction watermarkByShard) {
+    this.watermarkByShard = watermarkByShard;
     this.clock = clock;
     this.settings = settings;
     this.recordLog = recordLog;
@@ -67,9 +73,9 @@ final class Placement {
   List<Integer> selectNextGroup(Grant grant, boolean isInstalled) {
     int localId = membership.getLocalPostId();
     boolean isDraining = grant.getMemberIds().stream().anyMatch(membership::isDraining);
-    // After a forced recovery, only a notice shows that a standby holds the log.
-    boolean canMove =
-        isInstalled || (isDraining && !grant.canLackUpdatesOf(grant.generation() - 1));
+    // After a forced recovery, only a commit shows that the standbys hold the log.
+    int savedGeneration = Generations.getGeneration(watermarkByShard.applyAsLong(grant.shard()));
+    boolean canMove = isInstalled || (isDraining && !grant.canLackUpdatesOf(savedGeneration));
     // An impaired post's view is wrong, and its partners act faster.
     if (!canMove || membership.isImpaired(localId) || awaitsTakeover(grant)) {
       return List.of();
@@ -99,15 +105,18 @@ final class Placement {
               || (grant.standbys().size() > 1
                   && !canStaySecond(
                       grant.shard(), grant.getMemberIds(), grant.getLastStandby().postId()));
-      // A post whose link has fallen keeps its standbys, because a new one needs a copy.
+      // A post whose link has just fallen keeps its standbys, because a new one needs a copy.
       if (recordLog.isStalled()
           || !(isUrgent || (isDue && ownerId == localId))
-          || (membership.isDegraded(localId) && !isDraining)) {
+          || (membership.hasLinkJustFallen(localId) && !isDraining)) {
         return List.of();
       }
       Set<Integer> cutOffIds = findCutOffIds(grant.getMemberIds());
       if (ownerId != localId || (isUrgent && !Collections.disjoint(standbyIds, cutOffIds))) {
         standbyIds = selectStandbys(grant.shard(), cutOffIds);
+      }
+      if (standbyIds.size() > grant.standbys().size()) {
+        standbyIds = replaceUnstablePosts(grant, standbyIds, cutOffIds);
       }
     }
     List<Integer> groupIds =
@@ -123,11 +132,25 @@ final class Placement {
     return groupIds;
   }
 
+  /** A group that lacks a member does not wait for the post that its constraints prefer. */
+  private List<Integer> replaceUnstablePosts(
+      Grant grant, List<Integer> standbyIds, Set<Integer> cutOffIds) {
+    Set<Integer> excludedIds = new HashSet<>(membership.getPeerIds());
+    excludedIds.removeIf(
+        postId -> grant.getMemberIds().contains(postId) || membership.isStable(postId));
+    if (Collections.disjoint(standbyIds, excludedIds)) {
+      return standbyIds;
+    }
+    excludedIds.addAll(cutOffIds);
+    List<Integer> stableIds = selectStandbys(grant.shard(), excludedIds);
+    return stableIds.size() == standbyIds.size() ? stableIds : standbyIds;
+  }
+
   /** Returns whether this radio has only stood in for the fast posts. */
   private boolean shouldLeaveRadio(int plannedOwnerId) {
     int localId = membership.getLocalPostId();
     return membership.isRadio(localId)
-        && !membership.isDegraded(localId)
+        && !membership.hasLinkJustFallen(localId)
         && !membership.isRadio(plannedOwnerId);
   }
 

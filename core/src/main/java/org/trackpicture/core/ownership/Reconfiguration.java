@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
@@ -81,6 +82,9 @@ final class Reconfiguration {
   private long retryMillis = Long.MIN_VALUE;
   private long ballotHeldMillis;
 
+  /** When the fault of a failed partner began, or the maximum. */
+  private long faultMillis = Long.MAX_VALUE;
+
   Reconfiguration(
       Clock clock,
       Membership membership,
@@ -140,6 +144,7 @@ final class Reconfiguration {
     dropFailedCandidates();
     if (!membership.hasQuorumContact() || defersToPartner()) {
       hasFailure = false;
+      faultMillis = Long.MAX_VALUE;
       setCandidates(List.of(), false);
     } else if (partners.isEmpty()) {
       continueRecovery();
@@ -193,6 +198,9 @@ final class Reconfiguration {
   private void checkPartners() {
     Map<Incarnation, Verdict> verdicts = assessPartners();
     Verdict worst = Collections.max(verdicts.values());
+    if (awaitsAnswerFromOutsideSite(verdicts)) {
+      return;
+    }
     if (worst == Verdict.HEALTHY
         && member.hasBrokenStream()
         && (awaitsTakeover() || awaitsIncarnation())) {
@@ -227,10 +235,33 @@ final class Reconfiguration {
     }
   }
 
+  /**
+   * Members that would continue inside one site first rule out that it is cut off. Nothing undoes a
+   * seal, and a site that only sends could remove the member that the quorum still reaches.
+   */
+  private boolean awaitsAnswerFromOutsideSite(Map<Incarnation, Verdict> verdicts) {
+    Predicate<Incarnation> isInSite =
+        partner -> membership.getRoster().shareSite(local.postId(), partner.postId());
+    if (!verdicts.containsValue(Verdict.FAILED)
+        || member.hasBrokenStream()
+        || partners.stream().noneMatch(isInSite)
+        || partners.stream()
+            .anyMatch(isInSite.negate().and(partner -> verdicts.get(partner) != Verdict.FAILED))) {
+      faultMillis = Long.MAX_VALUE;
+      return false;
+    }
+    for (Incarnation partner : partners) {
+      if (verdicts.get(partner) == Verdict.FAILED) {
+        faultMillis = Math.min(faultMillis, partnerMonitor.getFaultMillis(partner));
+      }
+    }
+    return partnerMonitor.mayBeSiteCutOffSince(faultMillis);
+  }
+
   /** An impaired or degraded owner that renews its grant would outrun the copy of each takeover. */
   private boolean awaitsTakeover() {
     return owner != null
-        && (membership.isImpaired(local.postId()) || membership.isDegraded(local.postId()))
+        && (membership.isImpaired(local.postId()) || membership.hasLinkJustFallen(local.postId()))
         && proposer.findDelegatedProposal() == null
         && clock.getMonotonicMillis() - owner.getStoppedAtMillis() < TimeBase.VOTE_BOUND_MILLIS;
   }

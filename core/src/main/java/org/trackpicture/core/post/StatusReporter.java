@@ -115,6 +115,9 @@ final class StatusReporter {
 
   /** The beacons of a cluster that has just lost a post are current again after its takeover. */
   private boolean isConnected() {
+    if (state == PostStatus.State.CONNECTED && links.isFailingOver()) {
+      return true;
+    }
     return membership.hasQuorumContact()
         && (membership.getReachability().hasUpdatePath()
             || dissemination.getStatus().lagMillis() <= TimeBase.TAKEOVER_BOUND_MILLIS);

@@ -46,6 +46,11 @@ public interface SimpleLinks extends Links {
   default void withdrawConfirmation(int peerId, long endMillis) {}
 
   @Override
+  default long getLastAnsweredMillis(int peerId) {
+    return getLastHeardMillis(peerId);
+  }
+
+  @Override
   default long getLastConfirmedMillis(int peerId) {
     return getLastHeardMillis(peerId);
   }

@@ -3,6 +3,7 @@ package org.trackpicture.lab.simulator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,15 +42,20 @@ public final class LivenessSimulation {
   public static Simulation.Outcome runSeed(long seed, @Nullable Consumer<String> traceOutput) {
     SingleFault fault = SingleFault.values()[Math.floorMod(seed, SingleFault.values().length)];
     LivenessSimulation simulation = new LivenessSimulation(seed, traceOutput);
+    return recordOutcome(seed, simulation.cluster, fault, () -> simulation.runFault(fault));
+  }
+
+  static Simulation.Outcome recordOutcome(
+      long seed, SimulatedCluster cluster, Enum<?> fault, Runnable run) {
     Throwable failure = null;
     try {
-      simulation.runFault(fault);
+      run.run();
     } catch (Violation violation) {
       failure = new Violation(violation.invariantName + "/" + fault, violation.detail);
     } catch (RuntimeException | AssertionError thrown) {
       failure = thrown;
     }
-    Scheduler scheduler = simulation.cluster.scheduler;
+    Scheduler scheduler = cluster.scheduler;
     return new Simulation.Outcome(seed, scheduler.getMillis(), scheduler.getEventCount(), failure);
   }
 
@@ -85,12 +91,20 @@ public final class LivenessSimulation {
 
   /** Submits reports for every shard, each at a random one of {@code machines}. */
   private void submitReports(List<Machine> machines, int durationMillis) {
+    submitReports(
+        cluster, workload, shard -> machines.get(random.nextInt(machines.size())), durationMillis);
+  }
+
+  static void submitReports(
+      SimulatedCluster cluster,
+      Workload workload,
+      IntFunction<Machine> ingressSelector,
+      int durationMillis) {
     for (int elapsedMillis = 0;
         elapsedMillis < durationMillis;
         elapsedMillis += REPORT_INTERVAL_MILLIS) {
       for (int shard = 0; shard < cluster.getShardCount(); shard++) {
-        workload.submitReport(
-            machines.get(random.nextInt(machines.size())), workload.getProbeTrackId(shard));
+        workload.submitReport(ingressSelector.apply(shard), workload.getProbeTrackId(shard));
       }
       cluster.scheduler.runForMillis(REPORT_INTERVAL_MILLIS);
     }

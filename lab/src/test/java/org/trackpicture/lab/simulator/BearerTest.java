@@ -255,6 +255,48 @@ class BearerTest {
   }
 
   @Test
+  void postLeavesItsJammedBearerWhenItHearsOnlyOneBusyRadio() {
+    addBearers(LinkClass.RADIO, "");
+    script.standby.setJammed(true);
+    script.runForMillis(10_000);
+    script.isolateMachines(jammed, script.standby);
+    script.runForMillis(10_000);
+    jammed.setJammed(true);
+
+    runUntil(
+        "the post is on its radio", 6_000, () -> getPeer(jammed, jammed).bearers().current() == 1);
+  }
+
+  @Test
+  void postStaysConnectedThroughoutItsFailover() {
+    addBearers(LinkClass.RADIO, "");
+    jammed.setJammed(true);
+
+    assertThat(
+            script.cluster.scheduler.runUntil(
+                () -> ScriptedCluster.getStatus(jammed).state() != PostStatus.State.CONNECTED,
+                10,
+                8_000))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.4, 0.6})
+  void lossyBearerIsNotUsedUntilItsLossEnds(double lossProbability) {
+    addBearers(LinkClass.RADIO, "");
+    jammed.setImpairment(new AccessLink.Impairment(lossProbability, 0, 0));
+    runUntil(
+        "the post is on its radio", 10_000, () -> getPeer(jammed, jammed).bearers().current() == 1);
+    script.runForMillis(40_000);
+    assertThat(getCount(jammed, "link_bearer_changes")).isEqualTo(1);
+
+    jammed.clearFaults();
+
+    runUntil(
+        "the post has returned", 15_000, () -> getPeer(jammed, jammed).bearers().current() == 0);
+  }
+
+  @Test
   void flappingBearerIsNotUsedUntilItIsStable() {
     addBearers(LinkClass.RADIO, "");
 

@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LivenessTest {
   private static final int SEED_COUNT = 8;
@@ -25,6 +26,26 @@ final class LivenessTest {
                 .filter(outcome -> outcome.failure() != null)
                 .map(Simulation.Outcome::describeFailure))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyShardKeepsSavingWithASiteAndBackupBearers(SiteSimulation.Fault fault) {
+    assertThat(
+            LongStream.range(0, 2)
+                .mapToObj(
+                    index ->
+                        SiteSimulation.runSeed(
+                            index * SiteSimulation.Fault.values().length + fault.ordinal(), null))
+                .filter(outcome -> outcome.failure() != null)
+                .map(Simulation.Outcome::describeFailure))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {70, 86, 120})
+  void siteThatIsCutOffInOneDirectionStopsNoShard(long seed) {
+    assertThat(SiteSimulation.runSeed(seed, null).failure()).isNull();
   }
 
   @Test

@@ -86,6 +86,37 @@ class SiteTest {
     homeShards.forEach(shard -> assertSavedAndShown(outsider, shard, script.cluster.getMachines()));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SS", "SR", "SSR", "SRR"})
+  void siteThatOnlyReceivesKeepsSavingAndStatesThatItIsCutOff(String siteLinks) {
+    startCluster(siteLinks);
+    script.addCut((senderId, receiverId) -> senderId < site.size() && receiverId >= site.size());
+    script.runForMillis(15_000);
+
+    homeShards.forEach(shard -> assertSavedAndShown(site.get(0), shard, site));
+    assertThat(site)
+        .allMatch(
+            machine -> ScriptedCluster.getStatus(machine).state() == PostStatus.State.CUT_OFF);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SSS, 1, 10000", "SSS, 3, 10000", "SSS, 1, 0", "SSS, 3, 0", "SS, 2, 10000"})
+  void cutOffSiteKeepsSavingOverItsBackupRadios(
+      String siteLinks, int jammedCount, int delayMillis) {
+    startCluster(siteLinks);
+    site.forEach(
+        machine ->
+            script.cluster.executeAdminCommand(
+                outsider, machine.addBackupBearer(LinkClass.RADIO, "")));
+    script.runForMillis(15_000);
+    script.isolateMachines(site.toArray(Machine[]::new));
+    script.runForMillis(delayMillis);
+    site.subList(0, jammedCount).forEach(machine -> machine.setJammed(true));
+    script.runForMillis(8_000);
+
+    homeShards.forEach(shard -> assertSavedAndShown(site.get(0), shard, site));
+  }
+
   /** Most paths of each post fail, so each announces an impairment before it misses the quorum. */
   @ParameterizedTest
   @ValueSource(strings = {"SS", "SSS", "SR", "SSR", "SRR", "RRR"})

@@ -17,7 +17,6 @@ import java.util.concurrent.ThreadLocalRandom;
 final class AddressLookup {
   private static final int QUERY_INTERVAL_MILLIS = 1000;
   private static final int MAX_RESPONDER_SILENCE_MILLIS = 2000;
-  
 
   /** A post that moves later than this after a peer has already heard that peer's new address. */
   private static final int SIMULTANEOUS_MOVE_MILLIS = 5000;

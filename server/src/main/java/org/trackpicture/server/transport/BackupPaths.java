@@ -1,17 +1,16 @@
 package org.trackpicture.server.transport;
 
-import java.util.function.Function;
-import java.util.Objects;
 import com.southernstorm.noise.protocol.DHState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.UnsupportedAddressTypeException;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +37,11 @@ final class BackupPaths implements Closeable {
 
   /** What the channels of one post have in common. */
   record Endpoint(
-      int postId, DHState keyPair, PacketSocket primarySocket, PeerDirectory directory,
- Function<SecureChannel, RetiredPeer> retiredPeerFactory) {}
+      int postId,
+      DHState keyPair,
+      PacketSocket primarySocket,
+      PeerDirectory directory,
+      Function<SecureChannel, RetiredPeer> retiredPeerFactory) {}
 
   private final class BearerSocket {
     final HostPort bindAddress;
@@ -88,7 +90,7 @@ final class BackupPaths implements Closeable {
   private final Map<Integer, BearerSocket> socketsByBearer = new HashMap<>();
   private Map<Path, SecureChannel> channelsByPath = new HashMap<>();
   private Map<Path, RetiredPeer> retiredPeersByPath = new HashMap<>();
-private @Nullable Roster roster;
+  private @Nullable Roster roster;
   private long nextBindMillis;
 
   /** A bearer that {@code bindAddressesByName} lacks is bound to its address in the roster. */
@@ -127,7 +129,7 @@ private @Nullable Roster roster;
       previous.closeSocket();
       socketsByBearer.remove(index);
       channelsByPath.keySet().removeIf(path -> path.pair.local() == index);
-retiredPeersByPath.keySet().removeIf(path -> path.pair.local() == index);
+      retiredPeersByPath.keySet().removeIf(path -> path.pair.local() == index);
     }
     if (address != null) {
       socketsByBearer.computeIfAbsent(index, unused -> new BearerSocket(address, nowMillis));
@@ -146,8 +148,8 @@ retiredPeersByPath.keySet().removeIf(path -> path.pair.local() == index);
 
   private void updateChannels(long nowMillis) {
     Map<Path, SecureChannel> previous = channelsByPath;
-Map<Path, RetiredPeer> previousRetired = retiredPeersByPath;
-retiredPeersByPath = new HashMap<>();
+    Map<Path, RetiredPeer> previousRetired = retiredPeersByPath;
+    retiredPeersByPath = new HashMap<>();
     channelsByPath = new HashMap<>();
     if (roster == null || !roster.isMember(endpoint.postId)) {
       return;
@@ -156,40 +158,56 @@ retiredPeersByPath = new HashMap<>();
     for (RosterPost peer : roster.posts()) {
       for (BearerPair pair : localPost.getBearerPairs(peer)) {
         PacketSocket socket = findSocket(pair.local());
-if (socket == null || peer.id() == endpoint.postId || pair.equals(BearerPair.PRIMARY)) { continue; }
-Path path = new Path(peer.id(), pair);
-byte[] publicKey = TransportKeys.decodeKey(peer.publicKey(), "publicKey");
-SecureChannel channel = previous.get(path);
-if (peer.retired()) {
- retiredPeersByPath.put(path, Objects.requireNonNullElseGet(previousRetired.get(path),
-   () -> endpoint.retiredPeerFactory.apply(createChannel(path, publicKey, socket))));
-} else {
- channelsByPath.put(path, channel != null && channel.hasPublicKey(publicKey) ? channel : createChannel(path, publicKey, socket));
-}}}
-updateAddresses(nowMillis);
+        if (socket == null || peer.id() == endpoint.postId || pair.equals(BearerPair.PRIMARY)) {
+          continue;
+        }
+        Path path = new Path(peer.id(), pair);
+        byte[] publicKey = TransportKeys.decodeKey(peer.publicKey(), "publicKey");
+        SecureChannel channel = previous.get(path);
+        if (peer.retired()) {
+          retiredPeersByPath.put(
+              path,
+              Objects.requireNonNullElseGet(
+                  previousRetired.get(path),
+                  () -> endpoint.retiredPeerFactory.apply(createChannel(path, publicKey, socket))));
+        } else {
+          channelsByPath.put(
+              path,
+              channel != null && channel.hasPublicKey(publicKey)
+                  ? channel
+                  : createChannel(path, publicKey, socket));
+        }
+      }
+    }
+    updateAddresses(nowMillis);
   }
 
   private SecureChannel createChannel(Path path, byte[] publicKey, PacketSocket socket) {
     return new SecureChannel(
         new Handshake.Parties(
-              PacketType.getEndpointId(endpoint.postId, path.pair.local()),
-              endpoint.keyPair,
-              PacketType.getEndpointId(path.peerId, path.pair.remote()),
-              publicKey),
-              new ChannelVersion(endpoint.directory, path.peerId),
-              new PeerAddress(socket, resolver, () -> {}),
-              socket,
-              null);
+            PacketType.getEndpointId(endpoint.postId, path.pair.local()),
+            endpoint.keyPair,
+            PacketType.getEndpointId(path.peerId, path.pair.remote()),
+            publicKey),
+        new ChannelVersion(endpoint.directory, path.peerId),
+        new PeerAddress(socket, resolver, () -> {}),
+        socket,
+        null);
   }
 
-  /** A peer with one bearer sends nothing on an idle path, so only the directory shows its moves. */
+  /**
+   * A peer with one bearer sends nothing on an idle path, so only the directory shows its moves.
+   */
   private void updateAddresses(long nowMillis) {
-    channelsByPath.forEach((path, channel) -> {
-      RosterPost peer = Objects.requireNonNull(roster).getPost(path.peerId);
-      channel.address.setCandidates(
-          path.pair.remote() == 0 ? endpoint.directory.getCandidates(peer)
-            : List.of(HostPort.parse(peer.getBearers().get(path.pair.remote()).address())), nowMillis);
-    });
+    channelsByPath.forEach(
+        (path, channel) -> {
+          RosterPost peer = Objects.requireNonNull(roster).getPost(path.peerId);
+          channel.address.setCandidates(
+              path.pair.remote() == 0
+                  ? endpoint.directory.getCandidates(peer)
+                  : List.of(HostPort.parse(peer.getBearers().get(path.pair.remote()).address())),
+              nowMillis);
+        });
   }
 
   /** Returns null unless the bearer exists and is bound. */

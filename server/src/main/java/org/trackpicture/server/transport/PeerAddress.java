@@ -105,9 +105,11 @@ final class PeerAddress {
     return nowMillis - lastHeardMillis <= maxAgeMillis ? confirmed : null;
   }
 
-  long getLastHeardMillis() { return lastHeardMillis; }
+  long getLastHeardMillis() {
+    return lastHeardMillis;
+  }
 
-/** Returns whether the peer has been silent since a packet of {@code minAgeMillis} ago. */
+  /** Returns whether the peer has been silent since a packet of {@code minAgeMillis} ago. */
   boolean isUnanswered(long minAgeMillis, long nowMillis) {
     return firstUnansweredMillis != NEVER && nowMillis - firstUnansweredMillis >= minAgeMillis;
   }

@@ -1,14 +1,14 @@
 package org.trackpicture.server.transport;
 
-import org.trackpicture.core.host.Interval;
-import org.trackpicture.core.host.BearerPair;
-import java.util.Set;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.BearerPair;
+import org.trackpicture.core.host.Interval;
 import org.trackpicture.server.config.HostPort;
 
 /**
@@ -54,13 +54,19 @@ final class ProfileExchange {
     this.directory = directory;
   }
 
-  /** Sends the due requests, and returns the ids of the posts that moved since the last call. A backup path serves only a peer that was never heard on the first. */
+  /**
+   * Sends the due requests, and returns the ids of the posts that moved since the last call. A
+   * backup path serves only a peer that was never heard on the first.
+   */
   List<Integer> runTimers(Map<BackupPaths.Path, SecureChannel> backupChannels, long nowMillis) {
     channelsByPostId.forEach(
         (postId, channel) -> sendDueRequest(getPrimaryPath(postId), channel, nowMillis));
-    backupChannels.forEach((path, channel) -> {
- if (getPeer(getPrimaryPath(path.peerId())).address == null) { sendDueRequest(path, channel, nowMillis); }
-});
+    backupChannels.forEach(
+        (path, channel) -> {
+          if (getPeer(getPrimaryPath(path.peerId())).address == null) {
+            sendDueRequest(path, channel, nowMillis);
+          }
+        });
     List<Integer> postIds = List.copyOf(movedIds);
     movedIds.clear();
     return postIds;
@@ -69,25 +75,30 @@ final class ProfileExchange {
   private void sendDueRequest(BackupPaths.Path path, SecureChannel channel, long nowMillis) {
     Peer peer = updatePeer(path, channel, nowMillis);
     boolean isHeard = channel.address.getRecentAddress(REQUEST_INTERVAL_MILLIS, nowMillis) != null;
-    boolean testsAddress = path.pair().equals(BearerPair.PRIMARY) && channel.address.hasUntestedCandidate();
-if (((peer.isProfileDue && isHeard) || testsAddress)
-        && nowMillis >= peer.nextRequestMillis) {
+    boolean testsAddress =
+        path.pair().equals(BearerPair.PRIMARY) && channel.address.hasUntestedCandidate();
+    if (((peer.isProfileDue && isHeard) || testsAddress) && nowMillis >= peer.nextRequestMillis) {
       peer.nextRequestMillis = nowMillis + REQUEST_INTERVAL_MILLIS;
       sendProfile(true, peer, channel, nowMillis);
     } else if (peer.contactIntervalMillis > 0
         && nowMillis >= peer.nextContactMillis
         && contactInterval.isDue(nowMillis, CONTACT_SPACING_MILLIS)) {
       peer.nextContactMillis = nowMillis + peer.contactIntervalMillis;
-      peer.contactIntervalMillis = Math.min(MAX_CONTACT_INTERVAL_MILLIS, 2 * peer.contactIntervalMillis);
+      peer.contactIntervalMillis =
+          Math.min(MAX_CONTACT_INTERVAL_MILLIS, 2 * peer.contactIntervalMillis);
       sendProfile(true, peer, channel, nowMillis);
     }
   }
 
   void receiveProfile(
-      BackupPaths.Path path, SecureChannel channel, ControlMessage.Profile message, long nowMillis) {
+      BackupPaths.Path path,
+      SecureChannel channel,
+      ControlMessage.Profile message,
+      long nowMillis) {
     Peer peer = updatePeer(path, channel, nowMillis);
     if (path.pair().equals(BearerPair.PRIMARY)) {
-      recordLocalAddress(peer, HostPort.fromSocketAddress(message.receiverAddress().toSocketAddress()), nowMillis);
+      recordLocalAddress(
+          peer, HostPort.fromSocketAddress(message.receiverAddress().toSocketAddress()), nowMillis);
     }
     directory.recordProfile(path.peerId(), message.profile());
     peer.isProfileDue = false;

@@ -138,7 +138,8 @@ public final class UdpTransport implements Network, Closeable {
     socket = new PacketSocket(bindAddress, counters);
     backupPaths =
         new BackupPaths(
-            new BackupPaths.Endpoint(localPostId, localKeyPair, socket, directory, this::createRetiredPeer),
+            new BackupPaths.Endpoint(
+                localPostId, localKeyPair, socket, directory, this::createRetiredPeer),
             bindAddressesByBearer,
             resolver,
             counters);
@@ -263,22 +264,27 @@ public final class UdpTransport implements Network, Closeable {
   }
 
   private @Nullable SecureChannel findChannel(BackupPaths.Path path) {
- return path.pair().equals(BearerPair.PRIMARY) ? channelsByPostId.get(path.peerId()) : backupPaths.findChannel(path);
-}
-
-/** Returns the channel of the path on which {@code peerId} was last heard, or else of the first. */
-private @Nullable SecureChannel findLastHeardChannel(int peerId) {
- SecureChannel newest = channelsByPostId.get(peerId);
- for (var entry : backupPaths.getChannelsByPath().entrySet()) {
-  if (newest != null && entry.getKey().peerId() == peerId
-     && entry.getValue().address.getLastHeardMillis() > newest.address.getLastHeardMillis()) {
-   newest = entry.getValue();
+    return path.pair().equals(BearerPair.PRIMARY)
+        ? channelsByPostId.get(path.peerId())
+        : backupPaths.findChannel(path);
   }
- }
- return newest;
-}
 
-/** Sets the undos that this post passes on, and the receiver that verifies those of others. */
+  /**
+   * Returns the channel of the path on which {@code peerId} was last heard, or else of the first.
+   */
+  private @Nullable SecureChannel findLastHeardChannel(int peerId) {
+    SecureChannel newest = channelsByPostId.get(peerId);
+    for (var entry : backupPaths.getChannelsByPath().entrySet()) {
+      if (newest != null
+          && entry.getKey().peerId() == peerId
+          && entry.getValue().address.getLastHeardMillis() > newest.address.getLastHeardMillis()) {
+        newest = entry.getValue();
+      }
+    }
+    return newest;
+  }
+
+  /** Sets the undos that this post passes on, and the receiver that verifies those of others. */
   public synchronized void setUndoEndpoints(
       Supplier<List<SignedRevocation>> source, Consumer<SignedRevocation> receiver) {
     undoExchange.setEndpoints(source, receiver);
@@ -326,8 +332,7 @@ private @Nullable SecureChannel findLastHeardChannel(int peerId) {
           new BackupPaths.Path(
               PacketType.readSenderId(packet.bytes()),
               new BearerPair(bearerIndex, PacketType.readSenderBearer(packet.bytes())));
-      byte[] datagram =
-          dispatchPacket(path, packet.bytes(), packet.source());
+      byte[] datagram = dispatchPacket(path, packet.bytes(), packet.source());
       if (datagram != null) {
         paths.add(path);
         if (receiveQueue.size() < RECEIVE_QUEUE_CAPACITY) {
@@ -338,8 +343,6 @@ private @Nullable SecureChannel findLastHeardChannel(int peerId) {
       }
     }
   }
-
-  
 
   private synchronized void runTimers() {
     long nowMillis = clock.getMonotonicMillis();
@@ -357,7 +360,8 @@ private @Nullable SecureChannel findLastHeardChannel(int peerId) {
       federates.runTimers(nowMillis);
       retirementNotices.runTimers(nowMillis);
       retiredPeerProbes.runTimers(nowMillis);
-      lookup.announceMoves(profiles.runTimers(backupPaths.getChannelsByPath(), nowMillis), nowMillis);
+      lookup.announceMoves(
+          profiles.runTimers(backupPaths.getChannelsByPath(), nowMillis), nowMillis);
       lookup.runTimers(nowMillis);
     }
   }
@@ -388,9 +392,7 @@ private @Nullable SecureChannel findLastHeardChannel(int peerId) {
     byte[] publicKey = TransportKeys.decodeKey(post.publicKey(), "publicKey");
     if (post.retired()) {
       retiredPeersByPostId.computeIfAbsent(
-          post.id(),
-          postId ->
-              createRetiredPeer(createChannel(postId, publicKey)));
+          post.id(), postId -> createRetiredPeer(createChannel(postId, publicKey)));
       return;
     }
     List<HostPort> candidates = directory.getCandidates(post);
@@ -406,10 +408,10 @@ private @Nullable SecureChannel findLastHeardChannel(int peerId) {
   }
 
   private RetiredPeer createRetiredPeer(SecureChannel channel) {
- return new RetiredPeer(channel, retirementNotices::encodeOwnNotice, undoExchange);
-}
+    return new RetiredPeer(channel, retirementNotices::encodeOwnNotice, undoExchange);
+  }
 
-private SecureChannel createChannel(int postId, byte[] publicKey) {
+  private SecureChannel createChannel(int postId, byte[] publicKey) {
     return new SecureChannel(
         new Handshake.Parties(localPostId, localKeyPair, postId, publicKey),
         new ChannelVersion(directory, postId),
@@ -419,11 +421,13 @@ private SecureChannel createChannel(int postId, byte[] publicKey) {
   }
 
   /** Returns the datagram for the receiver, if {@code packet} holds one. */
-  private synchronized byte @Nullable [] dispatchPacket(BackupPaths.Path path, byte[] packet, InetSocketAddress source) {
+  private synchronized byte @Nullable [] dispatchPacket(
+      BackupPaths.Path path, byte[] packet, InetSocketAddress source) {
     SecureChannel channel = findChannel(path);
     PacketType type = PacketType.readType(packet);
     if (channel == null) {
-      if (!path.pair().equals(BearerPair.PRIMARY) || !federates.receivePacket(packet, source, clock.getMonotonicMillis())) {
+      if (!path.pair().equals(BearerPair.PRIMARY)
+          || !federates.receivePacket(packet, source, clock.getMonotonicMillis())) {
         socket.countDrop(DropReason.UNKNOWN_POST);
         dispatchFromNonMember(path, packet, source);
       }
@@ -445,13 +449,16 @@ private SecureChannel createChannel(int postId, byte[] publicKey) {
     return null;
   }
 
-  private void dispatchFromNonMember(BackupPaths.Path path, byte[] packet, InetSocketAddress source) {
- boolean isPrimary = path.pair().equals(BearerPair.PRIMARY);
-    RetiredPeer retired = isPrimary ? retiredPeersByPostId.get(path.peerId()) : backupPaths.findRetiredPeer(path);
+  private void dispatchFromNonMember(
+      BackupPaths.Path path, byte[] packet, InetSocketAddress source) {
+    boolean isPrimary = path.pair().equals(BearerPair.PRIMARY);
+    RetiredPeer retired =
+        isPrimary ? retiredPeersByPostId.get(path.peerId()) : backupPaths.findRetiredPeer(path);
     try {
       if (retired != null) {
         retired.receivePacket(packet, source, clock.getMonotonicMillis());
-      } else if (isPrimary) { addedPeers.receivePacket(packet, source, clock.getMonotonicMillis());
+      } else if (isPrimary) {
+        addedPeers.receivePacket(packet, source, clock.getMonotonicMillis());
       }
     } catch (MalformedDataException exception) {
       socket.countDrop(DropReason.MALFORMED);

@@ -70,51 +70,57 @@ class BackupPathsTest {
   }
 
   @Test
-void pathToAFirstBearerFollowsItsPost() throws IOException {
- addBearer(first, "").close();
- applyRoster();
- deliverText(new BearerPair(1, 0));
- second.relocateTransport();
- cluster.deliverText(1, 0, "moved");
- second.received.clear();
+  void pathToAFirstBearerFollowsItsPost() throws IOException {
+    addBearer(first, "").close();
+    applyRoster();
+    deliverText(new BearerPair(1, 0));
+    second.relocateTransport();
+    cluster.deliverText(1, 0, "moved");
+    second.received.clear();
 
- deliverText(new BearerPair(1, 0));
+    deliverText(new BearerPair(1, 0));
 
- assertThat(second.received).contains("0/01:text");
-}
+    assertThat(second.received).contains("0/01:text");
+  }
 
-@Test
-void rosterAndProfileArriveOverABackupPath() throws IOException {
- addBearer(first, "vhf").close();
- addBearer(second, "vhf").close();
- applyRoster();
- deliverText(new BearerPair(1, 1));
+  @Test
+  void rosterAndProfileArriveOverABackupPath() throws IOException {
+    addBearer(first, "vhf").close();
+    addBearer(second, "vhf").close();
+    applyRoster();
+    deliverText(new BearerPair(1, 1));
 
- cluster.runUntil(() -> {
-   second.transport.requestRoster(0);
-   return cluster.getRoster().equals(second.transport.takeReceivedRoster());
- });
- cluster.runUntil(() -> second.directory.findBuild("post0") != null);
+    cluster.runUntil(
+        () -> {
+          second.transport.requestRoster(0);
+          return cluster.getRoster().equals(second.transport.takeReceivedRoster());
+        });
+    cluster.runUntil(() -> second.directory.findBuild("post0") != null);
 
- assertThat(second.directory.getAddress(cluster.posts.get(0))).isEqualTo(cluster.posts.get(0).address());
- assertThat(second.directory.getAddress(cluster.posts.get(1))).isEqualTo(cluster.posts.get(1).address());
-}
+    assertThat(second.directory.getAddress(cluster.posts.get(0)))
+        .isEqualTo(cluster.posts.get(0).address());
+    assertThat(second.directory.getAddress(cluster.posts.get(1)))
+        .isEqualTo(cluster.posts.get(1).address());
+  }
 
-@Test
-void retiredPostLearnsOfItsRetirementOverABackupPath() throws IOException {
- addBearer(first, "").close();
- applyRoster();
- second.transport.setRoster(cluster.getRosterWith(cluster.createPost(0, "", true).withBearers("", cluster.posts.get(0).backupBearers())));
+  @Test
+  void retiredPostLearnsOfItsRetirementOverABackupPath() throws IOException {
+    addBearer(first, "").close();
+    applyRoster();
+    second.transport.setRoster(
+        cluster.getRosterWith(
+            cluster.createPost(0, "", true).withBearers("", cluster.posts.get(0).backupBearers())));
 
- cluster.runUntil(() -> {
-  sendText(new BearerPair(1, 0));
-  return first.transport.isRetiredByPeer();
- });
+    cluster.runUntil(
+        () -> {
+          sendText(new BearerPair(1, 0));
+          return first.transport.isRetiredByPeer();
+        });
 
- assertThat(second.received).isEmpty();
-}
+    assertThat(second.received).isEmpty();
+  }
 
-@Test
+  @Test
   void addressFromAThirdPostRedirectsOnlyASilentPeer() throws IOException {
     try (PacketSocket socket =
         new PacketSocket(TransportCluster.EPHEMERAL_ADDRESS, new Counters())) {

@@ -107,8 +107,10 @@ class RelocationTest {
       cluster.runFor(10_000);
     }
 
-    assertThat(first.directory.getAddress(cluster.posts.get(1))).isEqualTo(HostPort.fromSocketAddress(publicSockets.get(1).getLocalAddress()).toString());
-    assertThat(second.directory.getAddress(cluster.posts.get(0))).isEqualTo(HostPort.fromSocketAddress(publicSockets.get(0).getLocalAddress()).toString());
+    assertThat(first.directory.getAddress(cluster.posts.get(1)))
+        .isEqualTo(HostPort.fromSocketAddress(publicSockets.get(1).getLocalAddress()).toString());
+    assertThat(second.directory.getAddress(cluster.posts.get(0)))
+        .isEqualTo(HostPort.fromSocketAddress(publicSockets.get(0).getLocalAddress()).toString());
   }
 
   /** Returns the sockets at which the roster has the posts. Replacing one moves its post. */
@@ -122,7 +124,7 @@ class RelocationTest {
     }
     cluster.members.forEach(member -> member.transport.setRoster(cluster.getRoster()));
     cluster.stepAction = () -> translateAddresses(publicSockets);
-return publicSockets;
+    return publicSockets;
   }
 
   /** Passes each packet from its sender's public socket to its receiver's transport. */

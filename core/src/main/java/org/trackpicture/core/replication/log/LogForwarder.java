@@ -98,14 +98,14 @@ final class LogForwarder {
     }
     // A radio's uplink cannot carry a copy per post without delaying the vote.
     int relayId = relayPredictor.getAsInt();
-    if (view.getRoster().isMember(relayId) && !view.isDegraded(localId)) {
+    if (view.getRoster().isMember(relayId) && !view.hasLinkJustFallen(localId)) {
       links.sendMessage(relayId, message);
     }
   }
 
   private boolean hasFailed(Incarnation standby) {
     return !view.isAlive(standby)
-        || view.isDegraded(standby.postId())
+        || view.hasLinkJustFallen(standby.postId())
         || links.isSilent(standby.postId());
   }
 }

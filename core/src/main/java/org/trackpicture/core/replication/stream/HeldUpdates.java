@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.TrackState;
 
@@ -61,10 +62,12 @@ final class HeldUpdates {
 
   /**
    * Prepares for a backup, which counts its frames from 0. It verifies only its dictionary, so the
-   * older states of each track are dropped.
+   * older states of each track are dropped, and all states of a track outside {@code
+   * dictionaryIds}.
    */
-  void changeSource() {
+  void changeSource(Set<String> dictionaryIds) {
     Map<String, TrackState> newestById = indexNewestStates();
+    newestById.keySet().retainAll(dictionaryIds);
     for (int count = items.size(); count > 0; count--) {
       Item item = items.removeFirst();
       if (item.state == null || item.state.equals(newestById.get(item.state.id()))) {

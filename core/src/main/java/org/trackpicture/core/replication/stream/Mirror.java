@@ -48,6 +48,7 @@ final class Mirror {
   private CodecSnapshot.@Nullable Reader snapshotReader;
   private @Nullable TrackDecoder decoder;
   private long decodedCount;
+  private long repeatedCount;
 
   Mirror(StreamContext context, int relayId, MirrorMessage.Invite invite) {
     this.context = context;
@@ -93,7 +94,18 @@ final class Mirror {
         getDecoder().createSnapshot());
   }
 
+  /**
+   * Skips the copies that repeat records which this mirror has received since {@code recordCount}.
+   */
+  void onAttached(long recordCount) {
+    repeatedCount = history.getEnd().recordCount() - recordCount;
+  }
+
   void addRecord(StreamRecord record) {
+    if (repeatedCount > 0) {
+      repeatedCount--;
+      return;
+    }
     history.addRecord(record);
     decodeRecords(invite.isFirstBackup() || record.isSeed() ? 0 : REMOVABLE_RECORD_COUNT);
     int undecodedBytes =

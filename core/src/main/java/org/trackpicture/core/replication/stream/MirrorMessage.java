@@ -47,6 +47,12 @@ interface MirrorMessage extends StreamMessage {
   /** The relay's records do not continue the mirror. */
   record Refusal(long epoch) implements MirrorMessage {}
 
+  /**
+   * Answers a repeated {@link Attach}, from cluster version 8: the next {@link Copy} follows {@code
+   * recordCount} records.
+   */
+  record Attached(long epoch, long recordCount) implements MirrorMessage {}
+
   record Copy(long epoch, StreamRecord record) implements MirrorMessage {}
 
   record Filters(long epoch, List<TrackFilter> filters) implements MirrorMessage {}

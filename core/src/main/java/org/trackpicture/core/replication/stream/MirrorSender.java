@@ -40,13 +40,16 @@ final class MirrorSender {
     return isCurrent;
   }
 
-  /** A repeated invitation can have a second answer. */
-  void onAttach(RecordHistory.@Nullable Position position) {
+  /** A repeated invitation can have a second answer, whose {@code position} is then outdated. */
+  void onAttach(RecordHistory.@Nullable Position position, boolean statesPosition) {
     if (position == null) {
       detachBackup();
     } else if (sentCount == DETACHED && history.containsPosition(position)) {
       sentCount = position.recordCount();
       sentFilters = List.of();
+      if (statesPosition) {
+        links.sendMessage(backupId, new MirrorMessage.Attached(epoch, sentCount));
+      }
     } else if (sentCount == DETACHED) {
       links.sendMessage(backupId, new MirrorMessage.Refusal(epoch));
     }

@@ -115,6 +115,8 @@ final class Mirrors {
       if (mirror.isReady()) {
         sendPosition(mirror, mirror.history.getEnd());
       }
+    } else if (message instanceof MirrorMessage.Attached attached) {
+      mirror.onAttached(attached.recordCount());
     } else if (message instanceof MirrorMessage.Copy copy) {
       mirror.addRecord(copy.record());
     } else if (message instanceof MirrorMessage.Filters watched) {

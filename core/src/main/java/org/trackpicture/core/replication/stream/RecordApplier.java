@@ -127,7 +127,8 @@ final class RecordApplier {
     previewFrameCount = 0;
     List<Integer> unrequestedShards = new ArrayList<>();
     for (int shard = 0; shard < shards.length; shard++) {
-      heldUpdates[shard].changeSource();
+      heldUpdates[shard].changeSource(
+          hasHeldUpdates(shard) ? decoder.getTrackIds(shard) : Set.of());
       shards[shard].isCurrent = false;
       shards[shard].isWatchedCurrent = false;
       if (!isAccepted(shard) || !shards[shard].isSeeded) {

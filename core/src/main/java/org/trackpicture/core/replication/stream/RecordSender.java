@@ -1,8 +1,10 @@
 package org.trackpicture.core.replication.stream;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.link.Channel;
@@ -28,6 +30,10 @@ final class RecordSender {
   private final long startCount;
   private final long donorWaitEndMillis;
   private final List<MirrorSender> mirrors = new ArrayList<>();
+
+  /** The backups that can have received records since the position of their next answer. */
+  private final BitSet attachedIds = new BitSet();
+
   private int firstBackupId = SourceSelector.NONE;
 
   RecordSender(
@@ -89,7 +95,10 @@ final class RecordSender {
   void onAttach(int backupId, RecordHistory.@Nullable Position position) {
     MirrorSender mirror = findMirror(backupId);
     if (mirror != null) {
-      mirror.onAttach(position);
+      mirror.onAttach(
+          position,
+          attachedIds.get(backupId) && view.getRoster().clusterVersion() >= ClusterVersions.V8);
+      attachedIds.set(backupId);
     }
   }
 

@@ -306,7 +306,7 @@ public final class RelaySelector {
   }
 
   private boolean hasJustDegraded() {
-    return relayId == NONE && view.isDegraded(view.getLocalPostId());
+    return relayId == NONE && view.hasLinkJustFallen(view.getLocalPostId());
   }
 
   private boolean isAvailable(int postId) {

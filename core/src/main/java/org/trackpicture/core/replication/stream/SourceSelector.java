@@ -69,8 +69,9 @@ final class SourceSelector {
    * @param isLoading whether {@code currentId} is sending the first states of the subscription
    */
   int selectSource(int shard, int relayId, int currentId, boolean isLoading) {
-    // A post whose link has degraded loses its standby roles, and need not wait for those grants.
-    boolean isLeaving = relayId != NONE && view.isDegraded(view.getLocalPostId());
+    // A post whose link has just fallen loses its standby roles, and need not wait for those
+    // grants.
+    boolean isLeaving = relayId != NONE && view.hasLinkJustFallen(view.getLocalPostId());
     if (replica.getShard(shard).getPublishingEpoch() > 0 && !isLeaving) {
       return NONE;
     }

@@ -54,7 +54,8 @@ interface StreamMessage extends PictureMessage {
           .add(32, MirrorMessage.Attach.class)
           .add(33, MirrorMessage.Refusal.class)
           .add(34, MirrorMessage.Filters.class)
-          .add(35, MirrorMessage.Current.class);
+          .add(35, MirrorMessage.Current.class)
+          .add(43, MirrorMessage.Attached.class);
 
   @Override
   default byte[] toByteArray() {
