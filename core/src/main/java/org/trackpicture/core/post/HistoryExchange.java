@@ -25,7 +25,7 @@ import org.trackpicture.core.wire.RecordCodec;
  *
  * <ul>
  *   <li>This post has promised or voted for that history, and any peer has it.
- *   <li>A peer reaches a quorum of that history's voters.
+ *   <li>A peer reaches voters of that history that are a quorum with this post.
  * </ul>
  *
  * <p>In both, {@link LocalHistory#adoptRoster} first checks this post's data against the roster.
@@ -264,9 +264,12 @@ final class HistoryExchange {
     }
     int voterCount = statement.voterCount();
     int blankMinCount = voterCount == 1 ? 0 : (voterCount + 1) / 2;
+    int ownVoteCount = membership.getRoster().isVoter(membership.getLocalPostId()) ? 1 : 0;
     return statement.hasRosterHistory()
         && !statement.isBlank()
         && statement.reachableVoterCount()
-            >= (localHistory.isBlank() ? blankMinCount : voterCount / 2 + 1);
+            >= (localHistory.isBlank()
+                ? blankMinCount
+                : Math.max(blankMinCount, voterCount / 2 + 1 - ownVoteCount));
   }
 }

@@ -120,9 +120,15 @@ final class ShownPicture {
   private boolean isDoubtful(TrackState retained, Replica replica) {
     TrackState ownerState = replica.findState(retained.id());
     if (ownerState == null) {
+      long nowMillis = view.getClusterTimeMillis();
+      // The tombstone of a dropped source is collected early, and only the owner remembers it.
+      boolean mayBeCollected =
+          settings.precision().toMillis(retained.observation().time())
+              < nowMillis - 2 * settings.expiryMillis();
       return !retained.dropped()
-          && view.getExpiryTime().equals(ExpiryTime.UNVERIFIED)
-          && settings.isExpired(retained, view.getClusterTimeMillis());
+          && (settings.isExpired(retained, nowMillis)
+              ? view.getExpiryTime().equals(ExpiryTime.UNVERIFIED)
+              : mayBeCollected);
     }
     if (!retained.dropped() || ownerState.dropped()) {
       return false;

@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,13 +13,23 @@ import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
 
 /** All posts lose power, and the members of a pair start from old copies of their disks. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class CopiedDisksTest {
-  private final ScriptedCluster script = ScriptedCluster.createPairs(LinkClass.LAN, 3, 1);
-  private final Machine other = script.others.get(0);
+  private final int standbyCount;
+  private final ScriptedCluster script;
+private final Machine other;
+
+
+  CopiedDisksTest(int standbyCount) {
+this.standbyCount = standbyCount;
+script = ScriptedCluster.createLanGroups(standbyCount, 2 - standbyCount);
+other = script.outsidePair.get(0);
+  }
 
   @Test
   void shardWithTwoFileCopiesStopsUntilForcedRecovery() {
-    startFromOldDisks(List.of(script.owner, script.standby), SimulatedDisk::restoreBundleCopy);
+    startFromOldDisks(script.members, SimulatedDisk::restoreBundleCopy);
 
     assertThat(script.cluster.getMachines())
         .allMatch(machine -> script.getShownVersion(machine) == 0);
@@ -77,7 +88,7 @@ class CopiedDisksTest {
     assertThat(ScriptedCluster.getStatus(other).diskRecovery()).isNull();
 
     startFromOldDisks(
-        areImagesOld ? List.of(script.owner, script.standby) : List.of(),
+        areImagesOld ? script.members : List.of(),
         SimulatedDisk::restoreRecords);
 
     long crashMillis = script.cluster.scheduler.getTrueWallMillis() - 20_000;
@@ -129,7 +140,7 @@ class CopiedDisksTest {
 
   @Test
   void diskThatWasSwitchedOffDoesNotResumeBesideAQuorumOfEmptyDisks() {
-    ScriptedCluster small = ScriptedCluster.createPairs(LinkClass.LAN, 3, 1);
+    ScriptedCluster small = ScriptedCluster.createLanGroups(standbyCount, 2 - standbyCount);
     List<Machine> machines = small.cluster.getMachines();
     small.saveReport(small.owner);
     small.standby.crashProcess();
@@ -171,7 +182,7 @@ class CopiedDisksTest {
 
   @Test
   void diskThatWasSwitchedOffDoesNotResumeBesideARestoredQuorum() {
-    ScriptedCluster large = ScriptedCluster.createPairs(LinkClass.LAN, 5, 1);
+    ScriptedCluster large = ScriptedCluster.createLanGroups(standbyCount, 4 - standbyCount);
     List<Machine> machines = large.cluster.getMachines();
     large.saveReport(large.owner);
     machines.forEach(machine -> machine.getProcess().getPost().stopCleanly());
@@ -202,10 +213,10 @@ class CopiedDisksTest {
 
   @Test
   void majorityOfOldBundleCopiesWaitsForTheRemainingVoter() {
-    ScriptedCluster large = ScriptedCluster.createPairs(LinkClass.LAN, 5, 1);
+    ScriptedCluster large = ScriptedCluster.createLanGroups(standbyCount, 4 - standbyCount);
     List<Machine> copied =
         large.cluster.getMachines().stream()
-            .filter(machine -> machine != large.others.get(2))
+            .filter(machine -> machine != large.outsidePair.get(2))
             .toList();
 
     startFromCopiesOfEarlierStop(large, copied, SimulatedDisk::restoreBundleCopy);
@@ -215,11 +226,11 @@ class CopiedDisksTest {
 
   @Test
   void majorityOfCopiesCanForceARosterWithoutTheRemainingVoter() {
-    ScriptedCluster large = ScriptedCluster.createPairs(LinkClass.LAN, 5, 1);
+    ScriptedCluster large = ScriptedCluster.createLanGroups(standbyCount, 4 - standbyCount);
     long savedVersion = large.saveReport(large.owner).version();
     large.cluster.getMachines().forEach(CopiedDisksTest::moveToNewDisk);
     large.cluster.getMachines().stream()
-        .filter(machine -> machine != large.others.get(2))
+        .filter(machine -> machine != large.outsidePair.get(2))
         .forEach(Machine::startProcess);
     large.runForMillis(15_000);
 
@@ -234,7 +245,7 @@ class CopiedDisksTest {
       ScriptedCluster script,
       List<Machine> machines,
       BiConsumer<SimulatedDisk, List<byte[]>> restorer) {
-    script.saveReport(script.others.get(0));
+    script.saveReport(script.outsidePair.get(0));
     script.cluster.getMachines().forEach(machine -> machine.getProcess().getPost().stopCleanly());
     script.runForMillis(1_000);
     List<List<byte[]>> oldDisks =
@@ -243,7 +254,7 @@ class CopiedDisksTest {
             .toList();
     script.cluster.getMachines().forEach(Machine::crashProcess);
     script.healAndConverge();
-    long savedVersion = script.saveReport(script.others.get(0)).version();
+    long savedVersion = script.saveReport(script.outsidePair.get(0)).version();
 
     script.cluster.getMachines().forEach(Machine::crashProcess);
     machines.forEach(machine -> restorer.accept(machine.disk, oldDisks.get(machine.postId)));
@@ -268,7 +279,9 @@ class CopiedDisksTest {
     long savedVersion = script.saveReport(other).version();
     script.cluster.getMachines().forEach(Machine::crashProcess);
     // The power fails before the third post has stored the update.
-    other.disk.restoreRecords(otherRecords);
+    if (!script.members.contains(other)) {
+other.disk.restoreRecords(otherRecords);
+}
     for (int index = 0; index < machines.size(); index++) {
       restorer.accept(machines.get(index).disk, oldDisks.get(index));
     }

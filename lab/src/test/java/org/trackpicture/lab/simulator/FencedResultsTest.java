@@ -1,5 +1,7 @@
 package org.trackpicture.lab.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,13 +13,21 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class FencedResultsTest {
+  private final int standbyCount;
+
+  FencedResultsTest(int standbyCount) {
+this.standbyCount = standbyCount;
+  }
+
   @Test
   void resultOfTheFencedPostsIsNamedAsVoidAndBelongsToAnotherHistory() {
-    ScriptedCluster script = ScriptedCluster.createPairs(LinkClass.LAN, 5, 1);
+    ScriptedCluster script = ScriptedCluster.createLanGroups(standbyCount, standbyCount + 2);
     script.saveReport(script.owner);
     Machine survivor = script.others.get(0);
-    List<Machine> fenced = List.of(script.standby, script.others.get(1), script.others.get(2));
+    List<Machine> fenced = script.cluster.getMachines().stream().filter(other -> other != script.owner && other != survivor).toList();
     script.isolateMachines(script.owner, survivor);
     Request.Report report = script.workload.createReport(script.trackId, 200);
     script.awaitResult(script.cluster.submitRequests(script.owner, List.of(report)).get(0));
@@ -47,10 +57,10 @@ class FencedResultsTest {
   /** As in the previous test, the surviving owner has an update that was never acknowledged. */
   @Test
   void reportThatOnlyTheFencedStandbyShowedIsKept() {
-    ScriptedCluster script = ScriptedCluster.createPairs(LinkClass.LAN, 5, 1);
+    ScriptedCluster script = ScriptedCluster.createLanGroups(standbyCount, standbyCount + 2);
     script.saveReport(script.owner);
     Machine survivor = script.others.get(0);
-    List<Machine> fenced = List.of(script.standby, script.others.get(1), script.others.get(2));
+    List<Machine> fenced = script.cluster.getMachines().stream().filter(other -> other != script.owner && other != survivor).toList();
     script.addCut((senderId, receiverId) -> senderId == script.standby.postId);
     Request.Report report = script.workload.createReport(script.trackId, 200);
     script.cluster.submitRequests(script.owner, List.of(report));
@@ -77,17 +87,16 @@ class FencedResultsTest {
 
   @Test
   void forcedRecoveryMarksATrackAsUnconfirmedUntilItsNextReport() {
-    ScriptedCluster script = ScriptedCluster.createPairs(LinkClass.LAN, 5, 1);
+    ScriptedCluster script = ScriptedCluster.createLanGroups(standbyCount, standbyCount + 2);
     Machine survivor = script.others.get(0);
     script.saveReport(script.owner);
     script.runForMillis(1_000);
-    script.isolateMachines(script.owner, script.standby);
+    script.isolateGroup();
     script.saveReport(script.owner);
     TrackState shown = script.standby.getProcess().getPicture().get(script.trackId);
 
     script.cluster.history.setLossPermitted(true);
-    script.owner.crashProcess();
-    script.standby.crashProcess();
+    script.crashMembersExcept();
     script.runForMillis(10_000);
     script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
     script.runForMillis(10_000);

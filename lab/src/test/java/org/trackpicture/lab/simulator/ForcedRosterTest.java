@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -137,10 +138,10 @@ final class ForcedRosterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restartedSurvivorsKeepWhatOnlyOneOfTheirLogsHolds(boolean doesOwnerSurvive) {
-    ScriptedCluster script = ScriptedCluster.createPairs(5, 6);
-    script.isolateMachines(script.owner, script.standby);
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void restartedSurvivorsKeepWhatOnlyOneOfTheirLogsHolds(int standbyCount, boolean doesOwnerSurvive) {
+    ScriptedCluster script = ScriptedCluster.createGroups(standbyCount, 4 - standbyCount, 6);
+    script.isolateGroup();
     List<String> trackIds = script.saveTracks(script.owner, 20);
     List<Machine> survivors =
         List.of(
@@ -167,10 +168,11 @@ final class ForcedRosterTest {
     }
   }
 
-  @Test
-  void soleSurvivorKeepsThePictureUntilASecondPostIsAdded() {
-    ScriptedCluster script = ScriptedCluster.createPairs(3, 7);
-    Machine survivor = script.others.get(0);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soleSurvivorKeepsThePictureUntilASecondPostIsAdded(int standbyCount) {
+    ScriptedCluster script = ScriptedCluster.createGroups(standbyCount, 2 - standbyCount, 7);
+    Machine survivor = script.outsidePair.get(0);
     List<String> trackIds = script.saveTracks(survivor, 20);
     script.runForMillis(2000);
     script.owner.crashProcess();
@@ -185,10 +187,11 @@ final class ForcedRosterTest {
     assertThat(added.getProcess().getPicture().keySet()).containsAll(trackIds);
   }
 
-  @Test
-  void soleSurvivorReplacesAnAddedPostThatNeverRuns() {
-    ScriptedCluster script = ScriptedCluster.createPairs(3, 7);
-    Machine survivor = script.others.get(0);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soleSurvivorReplacesAnAddedPostThatNeverRuns(int standbyCount) {
+    ScriptedCluster script = ScriptedCluster.createGroups(standbyCount, 2 - standbyCount, 7);
+    Machine survivor = script.outsidePair.get(0);
     script.owner.crashProcess();
     script.standby.crashProcess();
     script.runForMillis(4000);

@@ -1,5 +1,7 @@
 package org.trackpicture.lab.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,11 +12,19 @@ import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Request;
 
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class FullDiskStartTest {
+  private final int standbyCount;
+
+  FullDiskStartTest(int standbyCount) {
+this.standbyCount = standbyCount;
+  }
+
   @Test
   void postThatStartsWithFullDiskServesPictureAndForwardsReports() {
-    ScriptedCluster script = ScriptedCluster.createPairs(3, 1);
-    Machine machine = script.others.get(0);
+    ScriptedCluster script = ScriptedCluster.createGroups(standbyCount, 2 - standbyCount, 1);
+    Machine machine = script.outsidePair.get(0);
     machine.crashProcess();
     machine.disk.setStalled(true);
     machine.startProcess();
@@ -32,11 +42,11 @@ class FullDiskStartTest {
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
   void shardResumesAfterAColdStartWithOneFullDiskInItsPair(boolean isOwner, boolean isCleanStop) {
-    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
+    ScriptedCluster script = ScriptedCluster.createGroups(standbyCount, standbyCount + 2, 1);
     Machine full = isOwner ? script.owner : script.standby;
     Machine partner = isOwner ? script.standby : script.owner;
     List<byte[]> oldRecords = partner.disk.copyDurableRecords();
-    script.isolateMachines(full, partner);
+    script.isolateGroup();
     long version = script.saveReport(script.owner).version();
     if (isCleanStop) {
       script.cluster.getMachines().forEach(machine -> machine.getProcess().getPost().stopCleanly());
@@ -61,16 +71,15 @@ class FullDiskStartTest {
   @ParameterizedTest
   @CsvSource({"true", "false"})
   void thirdPostResumesFromTheNewerOfTwoFullDisks(boolean isOwnerNewer) {
-    ScriptedCluster script = ScriptedCluster.createPairs(7, 1);
+    ScriptedCluster script = ScriptedCluster.createGroups(standbyCount, standbyCount + 4, 1);
     Machine older = isOwnerNewer ? script.standby : script.owner;
     List<byte[]> oldRecords = older.disk.copyDurableRecords();
-    script.isolateMachines(script.owner, script.standby);
+    script.isolateGroup();
     long version = script.saveReport(script.owner).version();
     script.cluster.getMachines().forEach(Machine::crashProcess);
     older.disk.restoreRecords(oldRecords);
     script.cluster.network.removeAllCuts();
-    script.owner.disk.setStalled(true);
-    script.standby.disk.setStalled(true);
+    script.members.forEach(member -> member.disk.setStalled(true));
 
     script.cluster.getMachines().forEach(Machine::startProcess);
 
@@ -88,17 +97,17 @@ class FullDiskStartTest {
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
   void thirdPostResumesFromASoleFullDiskOnlyAfterACleanStop(boolean isOwner, boolean isCleanStop) {
-    ScriptedCluster script = ScriptedCluster.createPairs(7, 1);
+    ScriptedCluster script = ScriptedCluster.createGroups(standbyCount, standbyCount + 4, 1);
     Machine full = isOwner ? script.owner : script.standby;
-    Machine lost = isOwner ? script.standby : script.owner;
-    script.isolateMachines(full, lost);
+    
+    script.isolateGroup();
     long version = script.saveReport(script.owner).version();
     if (isCleanStop) {
       full.getProcess().getPost().stopCleanly();
       script.runForMillis(1_000);
     }
     full.crashProcess();
-    lost.crashProcess();
+    script.crashMembersExcept(full);
     script.cluster.network.removeAllCuts();
     full.disk.setStalled(true);
 
@@ -113,7 +122,7 @@ class FullDiskStartTest {
   @ParameterizedTest
   @CsvSource({"true", "false"})
   void logOfAFullDiskKeepsTheAmendmentOfAnExpiredTrack(boolean isOwner) {
-    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
+    ScriptedCluster script = ScriptedCluster.createGroups(standbyCount, standbyCount + 2, 1);
     Machine full = isOwner ? script.owner : script.standby;
     Machine partner = isOwner ? script.standby : script.owner;
     Machine other = script.others.get(0);

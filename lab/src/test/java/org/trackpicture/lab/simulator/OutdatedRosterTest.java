@@ -1,5 +1,7 @@
 package org.trackpicture.lab.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedClass;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.RosterPost;
@@ -7,9 +9,19 @@ import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
 
 /** A post has missed changes of the roster. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class OutdatedRosterTest {
-  private final ScriptedCluster script = ScriptedCluster.createPairs(3, 1);
-  private final Machine outdated = script.others.get(0);
+  private final int standbyCount;
+  private final ScriptedCluster script;
+  private final Machine outdated;
+
+
+  OutdatedRosterTest(int standbyCount) {
+this.standbyCount = standbyCount;
+script = ScriptedCluster.createGroups(standbyCount, 2 - standbyCount, 1);
+outdated = script.outsidePair.get(0);
+  }
 
   @Test
   void survivorLearnsRosterOfReinstalledPosts() {
@@ -62,8 +74,8 @@ class OutdatedRosterTest {
 
   @Test
   void returningPostFormsQuorumWithAddedVoters() {
-    ScriptedCluster five = ScriptedCluster.createPairs(5, 1);
-    Machine returning = five.others.get(0);
+    ScriptedCluster five = ScriptedCluster.createGroups(standbyCount, 4 - standbyCount, 1);
+    Machine returning = five.outsidePair.get(0);
     SimulatedNetwork.Cut outage = five.isolateMachines(returning);
     for (int postId = 5; postId < 9; postId++) {
       RosterPost post = ClusterLayout.createRosterPost(postId, LinkClass.SATELLITE, true);
@@ -73,7 +85,7 @@ class OutdatedRosterTest {
       added.startProcess();
       five.runUntil("the added post has started", () -> isConnected(added));
     }
-    five.isolateMachines(five.owner, five.standby, five.others.get(1), five.others.get(2));
+    five.isolateMachines(five.owner, five.standby, five.outsidePair.get(1), five.outsidePair.get(2));
     five.runUntil("the returning post is cut off", () -> !isConnected(returning));
 
     five.cluster.network.removeCut(outage);

@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,8 +12,15 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
 /** One member of a pair restarts, and the other does not return. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class RestartWithoutPartnerTest {
-  private final ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
+  private final ScriptedCluster script;
+
+
+  RestartWithoutPartnerTest(int standbyCount) {
+script = ScriptedCluster.createGroups(standbyCount, 2 * standbyCount + 1, 1);
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -22,7 +30,7 @@ class RestartWithoutPartnerTest {
     script.runForMillis(1_000);
     script.cluster.getMachines().forEach(Machine::crashProcess);
 
-    script.healAndConverge(isOwner ? script.standby : script.owner);
+    script.healAndConverge(script.getMembersExcept(isOwner ? script.owner : script.standby));
 
     assertThat(script.getGrant().generation()).isPositive();
   }
@@ -31,8 +39,8 @@ class RestartWithoutPartnerTest {
   void copyFromBeforeCleanStopDoesNotResumeShard() {
     List<byte[]> oldRecords = script.standby.disk.copyDurableRecords();
     script.saveReport(script.owner);
-    script.owner.crashProcess();
-    script.standby.getProcess().getPost().stopCleanly();
+    script.crashMembersExcept(script.standby);
+script.standby.getProcess().getPost().stopCleanly();
     script.runForMillis(1_000);
     script.standby.crashProcess();
     script.standby.disk.restoreRecords(oldRecords);

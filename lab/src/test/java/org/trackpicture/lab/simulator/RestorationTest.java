@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -13,11 +14,19 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class RestorationTest {
+  private final int standbyCount;
+
+  RestorationTest(int standbyCount) {
+this.standbyCount = standbyCount;
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void returningStandbyRestoresAmendmentsAndDropsAfterForcedRecovery(boolean standbyRestarts) {
-    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
+    ScriptedCluster script = ScriptedCluster.createGroups(standbyCount, standbyCount + 2, 1);
     Machine survivor = script.others.get(0);
     script.saveReport(survivor);
     List<String> trackIds = script.saveTracks(survivor, 2);
@@ -25,7 +34,7 @@ class RestorationTest {
     String keptId = trackIds.get(1);
     script.runForMillis(1000);
     script.cluster.history.setLossPermitted(true);
-    script.isolateMachines(script.owner, script.standby);
+    script.isolateGroup();
     Origin origin = script.workload.createOrigin();
     List<Request> decisions =
         List.of(
@@ -35,8 +44,8 @@ class RestorationTest {
     assertThat(script.cluster.submitRequests(script.owner, decisions))
         .map(script::awaitResult)
         .allMatch(Result.Saved.class::isInstance);
-    script.owner.crashProcess();
-    if (standbyRestarts) script.standby.crashProcess();
+    script.crashMembersExcept(script.standby);
+if (standbyRestarts) script.standby.crashProcess();
     script.runForMillis(10_000);
     script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
     script.saveReport(survivor);
@@ -52,7 +61,7 @@ class RestorationTest {
             "KEEP");
     script.awaitResult(script.cluster.submitRequests(survivor, List.of(laterDecision)).get(0));
 
-    script.healAndConverge(script.owner);
+    script.healAndConverge(script.getMembersExcept(script.standby));
     script.runForMillis(10_000);
 
     for (Machine machine : List.of(survivor, script.standby)) {
@@ -66,7 +75,7 @@ class RestorationTest {
 
   @Test
   void forcedRecoveryKeepsTheAmendmentOfAnExpiredTrack() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    ScriptedCluster script = ScriptedCluster.createGroups(standbyCount, standbyCount + 2, 1);
     Machine survivor = script.others.get(0);
     script.saveReport(survivor);
     Origin origin = script.workload.createOrigin();
@@ -77,8 +86,7 @@ class RestorationTest {
     Map<String, TrackState> picture = survivor.getProcess().getPicture();
     script.runUntil("the track expires", () -> picture.get(script.trackId).dropped());
     script.cluster.history.setLossPermitted(true);
-    script.owner.crashProcess();
-    script.standby.crashProcess();
+    script.crashMembersExcept();
     script.runForMillis(6_000);
     script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
     script.runForMillis(6_000);

@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,8 +13,15 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
 /** A cut-off pair amends and drops a track, which is reported again after a forced recovery. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class RetainedDropTest {
-  private final ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
+  private final ScriptedCluster script;
+
+
+  RetainedDropTest(int standbyCount) {
+script = ScriptedCluster.createGroups(standbyCount, standbyCount + 2, 1);
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -22,13 +30,13 @@ class RetainedDropTest {
     script.saveReport(survivor);
     script.runForMillis(1_000);
     script.cluster.history.setLossPermitted(true);
-    script.isolateMachines(script.owner, script.standby);
+    script.isolateGroup();
     saveAtOwner(
         new Request.Amendment(
             script.trackId, 1, script.workload.createOrigin(), false, null, true, "MEDEVAC"));
     saveAtOwner(new Request.Drop(script.trackId, 2, script.workload.createOrigin()));
     script.runForMillis(10_000);
-    script.owner.crashProcess();
+    script.crashMembersExcept(script.standby);
     if (restarts) script.standby.crashProcess();
     script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
     script.saveReport(survivor);

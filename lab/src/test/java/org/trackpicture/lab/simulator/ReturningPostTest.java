@@ -1,5 +1,8 @@
 package org.trackpicture.lab.simulator;
 
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Description;
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -17,12 +20,20 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
 /** A post returns with old states after the others have restarted, which starts a generation. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class ReturningPostTest {
+  private final int standbyCount;
   private static final long EXPIRY_MILLIS = 30_000;
 
   private ScriptedCluster script;
   private Machine absent;
   private Machine present;
+
+
+  ReturningPostTest(int standbyCount) {
+this.standbyCount = standbyCount;
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -43,8 +54,31 @@ class ReturningPostTest {
   }
 
   @Test
+  void alertOfADroppedSourceDoesNotReturnAfterItsTombstone() {
+    startCluster(false, EXPIRY_MILLIS);
+    saveRequest(
+        new Request.Report(
+            script.trackId,
+            script.workload.createReport(script.trackId, 0).observation(),
+            "radar",
+            new Description(null, null, null, "b-a-o-tbl"),
+            Quality.NONE));
+    stopAbsentPost();
+    saveRequest(
+        Request.Withdrawal.createSourceDrop(
+            script.trackId, "radar", script.cluster.scheduler.getTrueWallMillis()));
+    script.runForMillis(4 * EXPIRY_MILLIS);
+    restartOtherPosts();
+    returnAbsentPost();
+
+    assertThat(script.cluster.getMachines())
+        .map(this::getTrack)
+        .allMatch(track -> track == null || track.dropped());
+  }
+
+  @Test
   void forcedRecoveryKeepsTheTombstoneOfAStateThatIsStillValid() {
-    script = ScriptedCluster.createPairs(Collections.nCopies(7, LinkClass.LAN), EXPIRY_MILLIS, 1);
+    script = ScriptedCluster.createGroups(standbyCount, standbyCount + 4, LinkClass.LAN, EXPIRY_MILLIS, 1);
     present = script.others.get(0);
     absent = script.others.get(1);
     saveRequest(LongOutage.createLongLivedReport(script.workload, script.trackId));
@@ -52,13 +86,12 @@ class ReturningPostTest {
     script.saveReport(present);
     script.runForMillis(3 * EXPIRY_MILLIS);
     script.cluster.history.setLossPermitted(true);
-    script.owner.crashProcess();
-    script.standby.crashProcess();
+    script.crashMembersExcept();
     script.runForMillis(10_000);
     script.cluster.executeAdminCommand(present, new AdminCommand.ForceRecover(List.of()));
     script.runForMillis(10_000);
 
-    script.healAndConverge(script.owner, script.standby);
+    script.healAndConverge(script.getMembersExcept());
     script.runForMillis(10_000);
 
     assertThat(getTrack(present).dropped()).isTrue();
@@ -143,9 +176,9 @@ class ReturningPostTest {
   private void startCluster(boolean isAbsentPostRadio, long expiryMillis) {
     List<LinkClass> linkClasses = new ArrayList<>(Collections.nCopies(4, LinkClass.LAN));
     linkClasses.add(isAbsentPostRadio ? LinkClass.RADIO : LinkClass.LAN);
-    script = ScriptedCluster.createPairs(linkClasses, expiryMillis, 1);
+    script = new ScriptedCluster(ClusterLayout.of(linkClasses, expiryMillis).withStandbyCount(standbyCount), 1);
     present = script.others.get(0);
-    absent = script.others.get(2);
+    absent = script.outsidePair.get(2);
   }
 
   private Request createReport(long offsetMillis, Affiliation affiliation) {

@@ -144,6 +144,29 @@ class RolledBackQuorumTest {
   }
 
   @Test
+  void voterThatMissedARestoreCompletesAStartOfThreeOfFour() {
+    ScriptedCluster script = createCluster(4, 4);
+    List<Machine> machines = script.cluster.getMachines();
+    script.saveReport(script.owner);
+    script.runForMillis(3_000);
+    machines.get(3).crashProcess();
+    script.runForMillis(10_000);
+    script.cluster.history.setLossPermitted(true);
+    startFromBackups(script, copyDisks(machines.subList(0, 3)));
+    script.cluster.executeAdminCommand(
+        machines.get(0), new AdminCommand.Restore(List.of("p3"), false));
+    script.runForMillis(20_000);
+    machines.forEach(Machine::crashProcess);
+
+    machines.subList(1, 4).forEach(Machine::startProcess);
+    script.runForMillis(30_000);
+
+    assertThat(machines.subList(1, 4))
+        .map(machine -> ScriptedCluster.getStatus(machine).state())
+        .containsOnly(PostStatus.State.CONNECTED);
+  }
+
+  @Test
   void recoveryAtAReplacedMachineExceedsTheGenerationsOfTheOtherVoters() {
     ScriptedCluster script = createCluster(3, 3);
     List<Machine> machines = script.cluster.getMachines();

@@ -40,6 +40,9 @@ final class ScriptedCluster {
   /** The machines outside that group, by post id. */
   final List<Machine> others;
 
+  /** The machines other than {@link #owner} and {@link #standby}, by post id. */
+  final List<Machine> outsidePair;
+
   ScriptedCluster(List<LinkClass> linkClasses, long expiryMillis, long seed) {
     this(ClusterLayout.of(linkClasses, expiryMillis), seed);
   }
@@ -57,6 +60,10 @@ final class ScriptedCluster {
     members = getGrant().getMemberIds().stream().map(cluster::getMachine).toList();
     initialEpoch = getGrant().epoch();
     others = cluster.getMachines().stream().filter(machine -> !members.contains(machine)).toList();
+    outsidePair =
+        cluster.getMachines().stream()
+            .filter(machine -> machine != owner && machine != standby)
+            .toList();
   }
 
   static ScriptedCluster createSatellites(int postCount, long seed) {
@@ -79,6 +86,26 @@ final class ScriptedCluster {
 
   static ScriptedCluster createPairs(ClusterLayout layout, long seed) {
     return new ScriptedCluster(layout.withStandbyCount(1), seed);
+  }
+
+  /** Returns groups of {@code standbyCount + 1} posts, with {@code otherCount} further posts. */
+  static ScriptedCluster createGroups(
+      int standbyCount, int otherCount, LinkClass linkClass, long expiryMillis, long seed) {
+    List<LinkClass> linkClasses = Collections.nCopies(standbyCount + 1 + otherCount, linkClass);
+    ScriptedCluster script =
+        new ScriptedCluster(
+            ClusterLayout.of(linkClasses, expiryMillis).withStandbyCount(standbyCount), seed);
+    assertThat(script.others).hasSize(otherCount);
+    return script;
+  }
+
+  static ScriptedCluster createGroups(int standbyCount, int otherCount, long seed) {
+    return createGroups(
+        standbyCount, otherCount, LinkClass.SATELLITE, ClusterLayout.DEFAULT_EXPIRY_MILLIS, seed);
+  }
+
+  static ScriptedCluster createLanGroups(int standbyCount, int otherCount) {
+    return createGroups(standbyCount, otherCount, LinkClass.LAN, ClusterLayout.DEFAULT_EXPIRY_MILLIS, 1);
   }
 
   static ScriptedCluster createUniform(LinkClass linkClass, int postCount, long seed) {
@@ -122,6 +149,20 @@ final class ScriptedCluster {
     return addCut(
         SimulatedNetwork.Cut.createPartition(
             Arrays.stream(machines).map(machine -> machine.postId).toList()));
+  }
+
+  SimulatedNetwork.Cut isolateGroup() {
+    return isolateMachines(getMembersExcept());
+  }
+
+  Machine[] getMembersExcept(Machine... excludedMachines) {
+    return members.stream()
+        .filter(member -> !Arrays.asList(excludedMachines).contains(member))
+        .toArray(Machine[]::new);
+  }
+
+  void crashMembersExcept(Machine... excludedMachines) {
+    Arrays.stream(getMembersExcept(excludedMachines)).forEach(Machine::crashProcess);
   }
 
   /** Runs the cluster for {@code durationMillis} with {@code machine} isolated, then heals it. */

@@ -1,5 +1,7 @@
 package org.trackpicture.lab.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -7,10 +9,19 @@ import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
 
 /** One of three voters restarts while another has a full or a stalled disk. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class StalledVoterTest {
-  private final ScriptedCluster script = ScriptedCluster.createPairs(3, 1);
-  private final Machine stalled = script.others.get(0);
-  private final Machine restarted = script.standby;
+  private final ScriptedCluster script;
+  private final Machine stalled;
+  private final Machine restarted;
+
+
+  StalledVoterTest(int standbyCount) {
+script = ScriptedCluster.createGroups(standbyCount, 2 - standbyCount, 1);
+stalled = script.outsidePair.get(0);
+restarted = script.standby;
+  }
 
   private void restartVoter() {
     script.saveReport(script.owner);

@@ -238,7 +238,7 @@ public final class AlarmMonitor {
       case SET_ASIDE_DATA ->
           "; its data is no part of the quorum's history, so to join them, run `admin set-aside-data "
               + getPostName(status.roster(), status.postId())
-              + "`";
+              + "`, or `admin restore` to keep that data";
     };
   }
 
