@@ -21,6 +21,9 @@ import org.trackpicture.server.config.ClusterFile;
 
 /** Three posts of an installed archive on loopback, set up as docs/operations.md describes. */
 final class InstalledCluster {
+  /** The name of a copy of {@code cluster.toml} from before the bootstrap. */
+  static final String FIRST_ROSTER_NAME = "first-cluster.toml";
+
   final Map<String, Process> postsByName = new LinkedHashMap<>();
   final Map<String, Integer> cotPortsByPost = new LinkedHashMap<>();
 
@@ -44,6 +47,7 @@ final class InstalledCluster {
     }
     Files.writeString(directory.resolve("roster.toml"), roster);
     archive.runSuccessfully("init --dir brigade --roster roster.toml");
+    Files.copy(clusterDirectory.resolve("cluster.toml"), directory.resolve(FIRST_ROSTER_NAME));
     for (String name : cotPortsByPost.keySet()) {
       Files.writeString(
           clusterDirectory.resolve("posts/" + name + "/post.toml"),

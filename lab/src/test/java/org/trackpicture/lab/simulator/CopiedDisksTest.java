@@ -1,11 +1,11 @@
 package org.trackpicture.lab.simulator;
 
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.History;
@@ -18,13 +18,12 @@ import org.trackpicture.core.post.PostStatus;
 class CopiedDisksTest {
   private final int standbyCount;
   private final ScriptedCluster script;
-private final Machine other;
-
+  private final Machine other;
 
   CopiedDisksTest(int standbyCount) {
-this.standbyCount = standbyCount;
-script = ScriptedCluster.createLanGroups(standbyCount, 2 - standbyCount);
-other = script.outsidePair.get(0);
+    this.standbyCount = standbyCount;
+    script = ScriptedCluster.createLanGroups(standbyCount, 2 - standbyCount);
+    other = script.outsidePair.get(0);
   }
 
   @Test
@@ -87,9 +86,7 @@ other = script.outsidePair.get(0);
     long startMillis = script.cluster.scheduler.getTrueWallMillis();
     assertThat(ScriptedCluster.getStatus(other).diskRecovery()).isNull();
 
-    startFromOldDisks(
-        areImagesOld ? script.members : List.of(),
-        SimulatedDisk::restoreRecords);
+    startFromOldDisks(areImagesOld ? script.members : List.of(), SimulatedDisk::restoreRecords);
 
     long crashMillis = script.cluster.scheduler.getTrueWallMillis() - 20_000;
     for (Machine machine : script.cluster.getMachines()) {
@@ -280,8 +277,8 @@ other = script.outsidePair.get(0);
     script.cluster.getMachines().forEach(Machine::crashProcess);
     // The power fails before the third post has stored the update.
     if (!script.members.contains(other)) {
-other.disk.restoreRecords(otherRecords);
-}
+      other.disk.restoreRecords(otherRecords);
+    }
     for (int index = 0; index < machines.size(); index++) {
       restorer.accept(machines.get(index).disk, oldDisks.get(index));
     }

@@ -1,11 +1,11 @@
 package org.trackpicture.lab.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
@@ -19,7 +19,7 @@ class FencedResultsTest {
   private final int standbyCount;
 
   FencedResultsTest(int standbyCount) {
-this.standbyCount = standbyCount;
+    this.standbyCount = standbyCount;
   }
 
   @Test
@@ -27,7 +27,10 @@ this.standbyCount = standbyCount;
     ScriptedCluster script = ScriptedCluster.createLanGroups(standbyCount, standbyCount + 2);
     script.saveReport(script.owner);
     Machine survivor = script.others.get(0);
-    List<Machine> fenced = script.cluster.getMachines().stream().filter(other -> other != script.owner && other != survivor).toList();
+    List<Machine> fenced =
+        script.cluster.getMachines().stream()
+            .filter(other -> other != script.owner && other != survivor)
+            .toList();
     script.isolateMachines(script.owner, survivor);
     Request.Report report = script.workload.createReport(script.trackId, 200);
     script.awaitResult(script.cluster.submitRequests(script.owner, List.of(report)).get(0));
@@ -60,7 +63,10 @@ this.standbyCount = standbyCount;
     ScriptedCluster script = ScriptedCluster.createLanGroups(standbyCount, standbyCount + 2);
     script.saveReport(script.owner);
     Machine survivor = script.others.get(0);
-    List<Machine> fenced = script.cluster.getMachines().stream().filter(other -> other != script.owner && other != survivor).toList();
+    List<Machine> fenced =
+        script.cluster.getMachines().stream()
+            .filter(other -> other != script.owner && other != survivor)
+            .toList();
     script.addCut((senderId, receiverId) -> senderId == script.standby.postId);
     Request.Report report = script.workload.createReport(script.trackId, 200);
     script.cluster.submitRequests(script.owner, List.of(report));

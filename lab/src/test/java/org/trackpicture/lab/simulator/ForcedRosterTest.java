@@ -1,6 +1,5 @@
 package org.trackpicture.lab.simulator;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.post.AdminCommand;
@@ -139,7 +139,8 @@ final class ForcedRosterTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "2, false", "2, true"})
-  void restartedSurvivorsKeepWhatOnlyOneOfTheirLogsHolds(int standbyCount, boolean doesOwnerSurvive) {
+  void restartedSurvivorsKeepWhatOnlyOneOfTheirLogsHolds(
+      int standbyCount, boolean doesOwnerSurvive) {
     ScriptedCluster script = ScriptedCluster.createGroups(standbyCount, 4 - standbyCount, 6);
     script.isolateGroup();
     List<String> trackIds = script.saveTracks(script.owner, 20);

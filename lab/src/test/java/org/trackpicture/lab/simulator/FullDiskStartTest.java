@@ -1,13 +1,13 @@
 package org.trackpicture.lab.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Request;
@@ -18,7 +18,7 @@ class FullDiskStartTest {
   private final int standbyCount;
 
   FullDiskStartTest(int standbyCount) {
-this.standbyCount = standbyCount;
+    this.standbyCount = standbyCount;
   }
 
   @Test
@@ -99,7 +99,7 @@ this.standbyCount = standbyCount;
   void thirdPostResumesFromASoleFullDiskOnlyAfterACleanStop(boolean isOwner, boolean isCleanStop) {
     ScriptedCluster script = ScriptedCluster.createGroups(standbyCount, standbyCount + 4, 1);
     Machine full = isOwner ? script.owner : script.standby;
-    
+
     script.isolateGroup();
     long version = script.saveReport(script.owner).version();
     if (isCleanStop) {

@@ -1,9 +1,9 @@
 package org.trackpicture.lab.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedClass;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
@@ -16,11 +16,10 @@ class OutdatedRosterTest {
   private final ScriptedCluster script;
   private final Machine outdated;
 
-
   OutdatedRosterTest(int standbyCount) {
-this.standbyCount = standbyCount;
-script = ScriptedCluster.createGroups(standbyCount, 2 - standbyCount, 1);
-outdated = script.outsidePair.get(0);
+    this.standbyCount = standbyCount;
+    script = ScriptedCluster.createGroups(standbyCount, 2 - standbyCount, 1);
+    outdated = script.outsidePair.get(0);
   }
 
   @Test
@@ -85,7 +84,8 @@ outdated = script.outsidePair.get(0);
       added.startProcess();
       five.runUntil("the added post has started", () -> isConnected(added));
     }
-    five.isolateMachines(five.owner, five.standby, five.outsidePair.get(1), five.outsidePair.get(2));
+    five.isolateMachines(
+        five.owner, five.standby, five.outsidePair.get(1), five.outsidePair.get(2));
     five.runUntil("the returning post is cut off", () -> !isConnected(returning));
 
     five.cluster.network.removeCut(outage);

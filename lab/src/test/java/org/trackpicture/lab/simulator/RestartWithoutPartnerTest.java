@@ -1,10 +1,10 @@
 package org.trackpicture.lab.simulator;
 
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
@@ -17,9 +17,8 @@ import org.trackpicture.core.track.TrackState;
 class RestartWithoutPartnerTest {
   private final ScriptedCluster script;
 
-
   RestartWithoutPartnerTest(int standbyCount) {
-script = ScriptedCluster.createGroups(standbyCount, 2 * standbyCount + 1, 1);
+    script = ScriptedCluster.createGroups(standbyCount, 2 * standbyCount + 1, 1);
   }
 
   @ParameterizedTest
@@ -40,7 +39,7 @@ script = ScriptedCluster.createGroups(standbyCount, 2 * standbyCount + 1, 1);
     List<byte[]> oldRecords = script.standby.disk.copyDurableRecords();
     script.saveReport(script.owner);
     script.crashMembersExcept(script.standby);
-script.standby.getProcess().getPost().stopCleanly();
+    script.standby.getProcess().getPost().stopCleanly();
     script.runForMillis(1_000);
     script.standby.crashProcess();
     script.standby.disk.restoreRecords(oldRecords);

@@ -1,11 +1,11 @@
 package org.trackpicture.lab.simulator;
 
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
@@ -20,7 +20,7 @@ class RestorationTest {
   private final int standbyCount;
 
   RestorationTest(int standbyCount) {
-this.standbyCount = standbyCount;
+    this.standbyCount = standbyCount;
   }
 
   @ParameterizedTest
@@ -45,7 +45,7 @@ this.standbyCount = standbyCount;
         .map(script::awaitResult)
         .allMatch(Result.Saved.class::isInstance);
     script.crashMembersExcept(script.standby);
-if (standbyRestarts) script.standby.crashProcess();
+    if (standbyRestarts) script.standby.crashProcess();
     script.runForMillis(10_000);
     script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
     script.saveReport(survivor);

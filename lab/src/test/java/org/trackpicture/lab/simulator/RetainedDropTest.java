@@ -1,9 +1,9 @@
 package org.trackpicture.lab.simulator;
 
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
@@ -18,9 +18,8 @@ import org.trackpicture.core.track.TrackState;
 class RetainedDropTest {
   private final ScriptedCluster script;
 
-
   RetainedDropTest(int standbyCount) {
-script = ScriptedCluster.createGroups(standbyCount, standbyCount + 2, 1);
+    script = ScriptedCluster.createGroups(standbyCount, standbyCount + 2, 1);
   }
 
   @ParameterizedTest

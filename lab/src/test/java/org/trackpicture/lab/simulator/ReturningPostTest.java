@@ -1,20 +1,20 @@
 package org.trackpicture.lab.simulator;
 
-import org.trackpicture.core.track.Quality;
-import org.trackpicture.core.track.Description;
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -30,9 +30,8 @@ class ReturningPostTest {
   private Machine absent;
   private Machine present;
 
-
   ReturningPostTest(int standbyCount) {
-this.standbyCount = standbyCount;
+    this.standbyCount = standbyCount;
   }
 
   @ParameterizedTest
@@ -78,7 +77,9 @@ this.standbyCount = standbyCount;
 
   @Test
   void forcedRecoveryKeepsTheTombstoneOfAStateThatIsStillValid() {
-    script = ScriptedCluster.createGroups(standbyCount, standbyCount + 4, LinkClass.LAN, EXPIRY_MILLIS, 1);
+    script =
+        ScriptedCluster.createGroups(
+            standbyCount, standbyCount + 4, LinkClass.LAN, EXPIRY_MILLIS, 1);
     present = script.others.get(0);
     absent = script.others.get(1);
     saveRequest(LongOutage.createLongLivedReport(script.workload, script.trackId));
@@ -176,7 +177,9 @@ this.standbyCount = standbyCount;
   private void startCluster(boolean isAbsentPostRadio, long expiryMillis) {
     List<LinkClass> linkClasses = new ArrayList<>(Collections.nCopies(4, LinkClass.LAN));
     linkClasses.add(isAbsentPostRadio ? LinkClass.RADIO : LinkClass.LAN);
-    script = new ScriptedCluster(ClusterLayout.of(linkClasses, expiryMillis).withStandbyCount(standbyCount), 1);
+    script =
+        new ScriptedCluster(
+            ClusterLayout.of(linkClasses, expiryMillis).withStandbyCount(standbyCount), 1);
     present = script.others.get(0);
     absent = script.outsidePair.get(2);
   }

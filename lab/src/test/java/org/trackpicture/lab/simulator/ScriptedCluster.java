@@ -105,7 +105,8 @@ final class ScriptedCluster {
   }
 
   static ScriptedCluster createLanGroups(int standbyCount, int otherCount) {
-    return createGroups(standbyCount, otherCount, LinkClass.LAN, ClusterLayout.DEFAULT_EXPIRY_MILLIS, 1);
+    return createGroups(
+        standbyCount, otherCount, LinkClass.LAN, ClusterLayout.DEFAULT_EXPIRY_MILLIS, 1);
   }
 
   static ScriptedCluster createUniform(LinkClass linkClass, int postCount, long seed) {

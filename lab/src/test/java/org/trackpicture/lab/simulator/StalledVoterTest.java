@@ -1,10 +1,10 @@
 package org.trackpicture.lab.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
 
@@ -16,11 +16,10 @@ class StalledVoterTest {
   private final Machine stalled;
   private final Machine restarted;
 
-
   StalledVoterTest(int standbyCount) {
-script = ScriptedCluster.createGroups(standbyCount, 2 - standbyCount, 1);
-stalled = script.outsidePair.get(0);
-restarted = script.standby;
+    script = ScriptedCluster.createGroups(standbyCount, 2 - standbyCount, 1);
+    stalled = script.outsidePair.get(0);
+    restarted = script.standby;
   }
 
   private void restartVoter() {

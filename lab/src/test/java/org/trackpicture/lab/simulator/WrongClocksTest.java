@@ -164,7 +164,8 @@ class WrongClocksTest {
   @CsvSource({"1, false", "1, true", "2, false", "2, true"})
   void stepOfClusterTimeExpiresNoTrackEarly(int standbyCount, boolean restartsPair) {
     ScriptedCluster script =
-        ScriptedCluster.createGroups(standbyCount, standbyCount + 2, LinkClass.SATELLITE, EXPIRY_MILLIS, 1);
+        ScriptedCluster.createGroups(
+            standbyCount, standbyCount + 2, LinkClass.SATELLITE, EXPIRY_MILLIS, 1);
     script.saveReport(script.owner);
 
     setOffsets(script.others, HOUR_MILLIS);
