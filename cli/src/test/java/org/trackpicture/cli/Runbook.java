@@ -35,7 +35,7 @@ final class Runbook implements AutoCloseable {
   /** Returns the commands by heading, for the sections that have any. */
   static Map<String, List<String>> readCommands() throws IOException {
     String manual = Files.readString(MANUAL_FILE);
-    String[] sections = HEADING.split(manual);
+    String[] sections = HEADING.split(manual, -1);
     Map<String, List<String>> commandsByHeading = new LinkedHashMap<>();
     Matcher heading = HEADING.matcher(manual);
     for (int index = 1; heading.find(); index++) {

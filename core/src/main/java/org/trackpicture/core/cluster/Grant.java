@@ -18,8 +18,9 @@ import org.trackpicture.core.wire.RecordCodec;
  * @param firstStandbyOwnsBallot see {@link #getBallotOwner}
  * @param formerHolders present only in a grant of data formats 1 to 3
  * @param resumedEpoch the epoch of the log with which a recovery from disks began this generation,
- *     or 0. Cluster version 7 does not record it.
- * @param resumedIndex the index of that log, without its generation
+ *     or 0
+ * @param resumedIndex an index of an earlier generation, up to which this one began with every
+ *     saved version, or 0. Cluster version 7 records neither.
  */
 public record Grant(
     int shard,
@@ -112,10 +113,21 @@ public record Grant(
     boolean isAfterResumedLog =
         logGeneration < generation - 1
             || logEpoch > resumedEpoch
-            || (logEpoch == resumedEpoch
-                && Generations.moveToGeneration(logIndex, 0) > resumedIndex);
+            || (logEpoch == resumedEpoch && logIndex > resumedIndex);
     return canLackUpdatesOf(logGeneration)
         || (resumedEpoch > 0 && logGeneration < generation && isAfterResumedLog);
+  }
+
+  /** Returns whether this generation began with every version that was saved up to {@code index}. */
+  public boolean includesIndex(long index) {
+    return index <= resumedIndex
+        && resumedIndex != 0
+        && Generations.getGeneration(index) == Generations.getGeneration(resumedIndex);
+  }
+
+  /** Returns this grant with {@code index} as its {@link #resumedIndex}, if its version has one. */
+  public Grant withResumedIndex(long index) {
+    return new Grant(shard, epoch, owner, standbys, generation, reason, diskRecoveryCount, clusterVersion, firstStandbyOwnsBallot, formerHolders, resumedEpoch, clusterVersion >= ClusterVersions.V8 ? index : 0);
   }
 
   /** Returns the first standby. */

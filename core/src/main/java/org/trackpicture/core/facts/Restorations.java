@@ -66,7 +66,8 @@ public final class Restorations {
         && (!joined.contents().equals(present) || hasHiddenFacts(restoration, settings));
   }
 
-  private static boolean hasHiddenFacts(Request.Restoration restoration, ClusterSettings settings) {
+  /** Returns whether {@code restoration} has facts that its version does not imply. */
+  public static boolean hasHiddenFacts(Request.Restoration restoration, ClusterSettings settings) {
     return !MemberState.expandFacts(null, restoration.state(), settings.precision())
         .equals(restoration.facts());
   }

@@ -37,7 +37,7 @@ final class FirstEpochProposer {
         member.proposeNewLog(
             new ShardLog(),
             placement.selectStandbys(member.getShard(), Set.of()),
-            Grant.Reason.BOOTSTRAP);
+            Grant.Reason.BOOTSTRAP, 0);
       }
     }
   }

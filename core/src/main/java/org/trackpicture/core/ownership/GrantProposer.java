@@ -114,7 +114,7 @@ final class GrantProposer {
         membership.isRadio(members.get(1).postId()),
         null,
         resumed.epoch(),
-        Generations.moveToGeneration(resumed.index(), 0));
+        resumed.index());
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.facts.Restorations;
+import org.trackpicture.core.cluster.ClusterSettings;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,7 +59,7 @@ final class LostUpdateResubmitter {
   }
 
   private final Clock clock;
-  private final Precision precision;
+  private final ClusterSettings settings;
   private final RecordLog recordLog;
   private final Membership membership;
   private final Dissemination dissemination;
@@ -66,13 +68,13 @@ final class LostUpdateResubmitter {
 
   LostUpdateResubmitter(
       Clock clock,
-      Precision precision,
+      ClusterSettings settings,
       RecordLog recordLog,
       Membership membership,
       Dissemination dissemination,
       Consumer<Request> resubmitter) {
     this.clock = clock;
-    this.precision = precision;
+    this.settings = settings;
     this.recordLog = recordLog;
     this.membership = membership;
     this.dissemination = dissemination;
@@ -85,16 +87,22 @@ final class LostUpdateResubmitter {
   /** Call it before {@code grant} can delete or replace {@code storedLog}. */
   void onGrant(Grant grant, StoredLog storedLog) {
     ShardLog log = storedLog.getLog();
-    if (grant.canLackUpdatesOfLog(storedLog.getPosition().epoch(), log.getIndex())) {
+    // A fence keeps every log, and only its successor says what the recovery has included.
+    if (!grant.isFence() && grant.canLackUpdatesOfLog(storedLog.getPosition().epoch(), log.getIndex())) {
+      boolean hasVersions =
+          dissemination.getRestorationTracker().includesIndex(grant.shard(), grant.generation(), log.getIndex());
       addAndStore(
           grant.shard(),
           grant.generation(),
-          log.getTracks().stream().map(state -> createRestoration(state, log)).toList());
+          log.getTracks().stream()
+              .map(state -> createRestoration(state, log))
+              .filter(state -> !hasVersions || Restorations.hasHiddenFacts(state, settings))
+              .toList());
     }
   }
 
   private Request.Restoration createRestoration(TrackState state, ShardLog log) {
-    return new Request.Restoration(state, false, log.getMemberState().getFacts(state, precision));
+    return new Request.Restoration(state, false, log.getMemberState().getFacts(state, settings.precision()));
   }
 
   private void addAndStore(int shard, int generation, List<Request.Restoration> states) {

@@ -97,7 +97,7 @@ public final class OwnershipFactory {
 
   LostUpdateResubmitter createLostUpdateResubmitter(Consumer<Request> resubmitter) {
     return new LostUpdateResubmitter(
-        clock, settings.precision(), recordLog, membership, dissemination, resubmitter);
+        clock, settings, recordLog, membership, dissemination, resubmitter);
   }
 
   ObservationHistory getObservationHistory() {

@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.track.Generations;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -52,6 +53,7 @@ final class ReplicaMerge {
   private final Grant grant;
   private int holderId = Placement.NO_POST;
   private long baseIndex;
+  private long ownWatermark;
   private long deadlineMillis;
   private boolean isUnanimous;
   private boolean hasLostAnswer;
@@ -84,6 +86,7 @@ final class ReplicaMerge {
   void startMerge(ShardLog ownLog, int holderId, long baseIndex, boolean isUnanimous) {
     this.holderId = holderId;
     this.baseIndex = baseIndex;
+    ownWatermark = dissemination.getWatermark(grant.shard());
     this.isUnanimous = isUnanimous;
     deadlineMillis =
         clock.getMonotonicMillis() + (baseIndex < 0 ? FORCED_TIMEOUT_MILLIS : TIMEOUT_MILLIS);
@@ -113,13 +116,15 @@ final class ReplicaMerge {
         bytes -> messenger.sendToMember(senderId, new ReplicaAnswer(shard, grant.epoch(), bytes));
     long watermark = dissemination.getWatermark(shard);
     LogBatch ownSnapshot = ownLog.createSnapshot();
+    // The collected ids keep an old replica from reviving tracks. Only a fence has time for them.
+    boolean sendsTables = grant.isFence() && !membership.hasRadioEnd(senderId);
     if (Math.max(watermark, ownLog.getIndex()) <= query.knownIndex()) {
       // All shards would wait for a radio's records. It resubmits its hidden facts afterwards.
       if (ownSnapshot.records().isEmpty() || membership.hasRadioEnd(senderId)) {
         sender.accept(new byte[0]);
       } else {
         // The asker's index can be that of a replica, which has no records.
-        tasks.addTask(() -> encodeAnswer(selectHiddenFacts(ownSnapshot)), sender);
+        tasks.addTask(() -> encodeAnswer(selectHiddenFacts(ownSnapshot), sendsTables), sender);
       }
       return;
     }
@@ -136,13 +141,13 @@ final class ReplicaMerge {
           // An expired state must reach the receiver too, which can hold an older one of that
           // track.
           log.mergeSnapshot(ownSnapshot, state -> false);
-          return encodeAnswer(log.createSnapshot());
+          return encodeAnswer(log.createSnapshot(), sendsTables);
         },
         sender);
   }
 
-  private byte[] encodeAnswer(LogBatch snapshot) {
-    return snapshot.withoutTables().compressBatch(new TrackEncoder(settings.precision()));
+  private byte[] encodeAnswer(LogBatch snapshot, boolean sendsTables) {
+    return (sendsTables ? snapshot : snapshot.withoutTables()).compressBatch(new TrackEncoder(settings.precision()));
   }
 
   /** Returns {@code snapshot} without the tracks that have no hidden facts. */
@@ -214,6 +219,17 @@ final class ReplicaMerge {
 
   private boolean lacksHolderLog() {
     return holderId != Placement.NO_POST && tasks.isIdle() && !mergedIds.contains(holderId);
+  }
+
+  /**
+   * Returns an index up to which the complete log has every saved version, or 0. A log's own index
+   * can count unsaved ones, and a later generation's states have replaced this post's.
+   */
+  long getCompleteIndex() {
+    return mergedIds.contains(membership.getLocalPostId())
+            && Generations.getGeneration(ownWatermark) == Generations.getGeneration(log.getIndex())
+        ? ownWatermark
+        : 0;
   }
 
   /** Returns the merged log, or null until it is complete. */

@@ -181,13 +181,17 @@ final class ShardMember {
     proposer.addMonitoredIds(postIds);
   }
 
-  /** Proposes the first epoch of a shard or of a forced recovery, which starts from {@code log}. */
-  void proposeNewLog(ShardLog log, List<Integer> standbyIds, Grant.Reason reason) {
+  /**
+   * Proposes the first epoch of a shard or of a forced recovery, which starts from {@code log}.
+   *
+   * @param resumedIndex see {@link Grant#resumedIndex}
+   */
+  void proposeNewLog(ShardLog log, List<Integer> standbyIds, Grant.Reason reason, long resumedIndex) {
     if (!standbyIds.isEmpty()) {
       proposedLog = log;
       List<Incarnation> group = new ArrayList<>(List.of(membership.getLocalIncarnation()));
       standbyIds.forEach(postId -> group.add(membership.getIncarnation(postId)));
-      proposer.runVote(proposer.createProposal(group, reason));
+      proposer.runVote(proposer.createProposal(group, reason).withResumedIndex(resumedIndex));
     }
   }
 

@@ -132,7 +132,7 @@ final class ShardRecovery {
       merge = null;
     } else {
       member.proposeNewLog(
-          log, placement.selectStandbys(grant.shard(), Set.of()), Grant.Reason.FORCED_RECOVERY);
+          log, placement.selectStandbys(grant.shard(), Set.of()), Grant.Reason.FORCED_RECOVERY, Objects.requireNonNull(merge).getCompleteIndex());
     }
   }
 

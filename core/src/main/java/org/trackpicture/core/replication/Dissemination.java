@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication;
 
+import org.trackpicture.core.track.Generations;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -147,18 +148,24 @@ public final class Dissemination {
 
   private final class ChangeDispatcher implements Replica.Observer {
     @Override
-    public void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous) {
+    public void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous, long previousIndexBound) {
       if (entry.isUndated() || entry.hasBeenAlert()) {
         observationHistory.addState(state);
       }
       changeListener.accept(state);
-      shown.onChanged(replica, entry, state, previous);
+      boolean isLossless =
+          previous != null
+              && restorationTracker.continuesState(entry.shard, state, previous, previousIndexBound);
+      shown.onChanged(replica, entry, state, previous, isLossless);
       streams.onChanged(entry, state, previous, inputMillis);
     }
 
     @Override
-    public void onMissingFromGeneration(int shard, TrackState state) {
-      shown.onMissingFromGeneration(shard, state, replica.getShard(shard).getWatermark());
+    public void onMissingFromGeneration(int shard, TrackState state, long indexBound) {
+      long watermark = replica.getShard(shard).getWatermark();
+      boolean hasEnded =
+          restorationTracker.includesIndex(shard, Generations.getGeneration(watermark), indexBound);
+      shown.onMissingFromGeneration(shard, state, watermark, hasEnded);
     }
 
     @Override

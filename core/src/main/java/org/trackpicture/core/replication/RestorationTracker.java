@@ -1,5 +1,8 @@
 package org.trackpicture.core.replication;
 
+import org.trackpicture.core.cluster.History;
+import org.trackpicture.core.cluster.Eras;
+import org.trackpicture.core.cluster.Grant;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -30,6 +33,44 @@ public final class RestorationTracker {
     this.settings = settings;
     this.view = view;
     this.replica = replica;
+  }
+
+  /**
+   * Returns whether {@code generation} of {@code shard} is known to continue this post's versions
+   * up to {@code index}. Joining them again could only revive what the owner has removed since.
+   */
+  public boolean includesIndex(int shard, int generation, long index) {
+    Grant grant = view.getGrant(shard);
+    if (grant == null || grant.generation() != generation || !grant.includesIndex(index)) {
+      return false;
+    }
+    // A restore also ends a split picture, in which its founders have used one index differently.
+    Grant fence = Eras.createFenceGrant(shard, Eras.getEra(grant.epoch()));
+    return Generations.getGeneration(index) >= fence.generation()
+        || !view.getRoster().history().founderIds().contains(view.getLocalPostId());
+  }
+
+  /** Returns whether {@code state} is known to follow from {@code previous}. */
+  boolean continuesState(int shard, TrackState state, TrackState previous, long indexBound) {
+    int generation = Generations.getGeneration(state.version());
+    return generation == Generations.getGeneration(previous.version())
+        || includesIndex(shard, generation, indexBound)
+        || isConvertedSuccessor(shard, state, previous);
+  }
+
+  /**
+   * Each version of data formats 1 to 3 gets its own facts, which do not join in their order. The
+   * generation of that upgrade records no index, so the numbers of the versions decide.
+   */
+  private boolean isConvertedSuccessor(int shard, TrackState state, TrackState previous) {
+    Grant grant = view.getGrant(shard);
+    int previousGeneration = Generations.getGeneration(previous.version());
+    return view.getRoster().history().origin() == History.Origin.CONVERSION
+        && grant != null
+        && grant.generation() == Generations.getGeneration(state.version())
+        && !grant.canLackUpdatesOf(previousGeneration)
+        && (grant.resumedIndex() == 0 || previousGeneration < grant.generation() - 1)
+        && Generations.moveToGeneration(previous.version(), grant.generation()) <= state.version();
   }
 
   /** Records that {@code restoration} was answered as saved or superseded. */

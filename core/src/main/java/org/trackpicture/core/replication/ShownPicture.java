@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication;
 
+import org.trackpicture.core.facts.MergedFacts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -221,11 +222,12 @@ final class ShownPicture {
     return tracks;
   }
 
+  /** {@code isLossless} says that {@code state} follows from {@code previous}. */
   void onChanged(
-      Replica replica, ReplicaEntry entry, TrackState state, @Nullable TrackState previous) {
+      Replica replica, ReplicaEntry entry, TrackState state, @Nullable TrackState previous, boolean isLossless) {
     TrackState retained = retainedById.isEmpty() ? null : retainedById.get(state.id());
     if (retained != null) {
-      if (previous != null) {
+      if (previous != null && !isLossless) {
         reportIfLost(previous, state);
       }
       if (isBehind(state, retained)) {
@@ -234,7 +236,9 @@ final class ShownPicture {
       }
       retainedById.remove(state.id());
       reportIfLost(retained, state);
-    } else if (previous != null && isOfLaterGeneration(state, previous)) {
+    } else if (previous != null
+        && isOfLaterGeneration(state, previous)
+        && (!isLossless || (isOlder(state, previous) && !MergedFacts.canStepBack(previous, state)))) {
       if (isBehind(state, previous)) {
         hideState(state, previous, replica.getShard(entry.shard));
         return;
@@ -252,16 +256,18 @@ final class ShownPicture {
     }
   }
 
-  void onMissingFromGeneration(int shard, TrackState state, long watermark) {
-    if (state.dropped() && isTooOld(state)) {
+  /** {@code hasEnded} says that the generation had {@code state}, and has collected its track. */
+  void onMissingFromGeneration(int shard, TrackState state, long watermark, boolean hasEnded) {
+    boolean isObsolete = hasEnded || isTooOld(state);
+    if (state.dropped() && isObsolete) {
       return;
     }
     TrackState retained = retainedById.get(state.id());
     if (retained != null) {
-      if (!retained.equals(state)) {
+      if (!isObsolete && !retained.equals(state)) {
         lostStateListener.onLostState(shard, Generations.getGeneration(watermark), state);
       }
-    } else if (isTooOld(state)) {
+    } else if (isObsolete) {
       showState(shard, createGenerationTombstone(state, watermark));
     } else {
       retainState(state);

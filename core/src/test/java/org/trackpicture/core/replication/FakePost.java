@@ -273,10 +273,10 @@ public final class FakePost implements ClusterView, PictureListener {
         this,
         new Replica.Observer() {
           @Override
-          public void onChanged(ReplicaEntry entry, TrackState state, TrackState previous) {}
+          public void onChanged(ReplicaEntry entry, TrackState state, TrackState previous, long indexBound) {}
 
           @Override
-          public void onMissingFromGeneration(int shard, TrackState state) {}
+          public void onMissingFromGeneration(int shard, TrackState state, long indexBound) {}
 
           @Override
           public void onTombstonesSkipped(int shard) {}

@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -52,9 +53,19 @@ class ReturningPostTest {
         .allMatch(track -> track == null || track.dropped());
   }
 
-  @Test
-  void alertOfADroppedSourceDoesNotReturnAfterItsTombstone() {
-    startCluster(false, EXPIRY_MILLIS);
+  @ParameterizedTest
+  @CsvSource({
+    "power loss, false",
+    "power loss, true",
+    "restore, false",
+    "restore, true",
+    "force-recover, false",
+    "force-recover, true"
+  })
+  void alertOfADroppedSourceDoesNotReturnAfterItsTombstone(String recovery, boolean isMember) {
+    script = ScriptedCluster.createGroups(standbyCount, 7, LinkClass.LAN, EXPIRY_MILLIS, 1);
+    absent = isMember ? script.owner : script.others.get(6);
+    present = script.others.get(5);
     saveRequest(
         new Request.Report(
             script.trackId,
@@ -67,10 +78,26 @@ class ReturningPostTest {
         Request.Withdrawal.createSourceDrop(
             script.trackId, "radar", script.cluster.scheduler.getTrueWallMillis()));
     script.runForMillis(4 * EXPIRY_MILLIS);
-    restartOtherPosts();
-    returnAbsentPost();
+    List<Machine> destroyed = new ArrayList<>();
+    script.cluster.history.setLossPermitted(!recovery.equals("power loss"));
+    switch (recovery) {
+      case "power loss" -> restartOtherPosts();
+      case "restore" ->
+          script.cluster.executeAdminCommand(
+              present, new AdminCommand.Restore(List.of(absent.toString()), false));
+      default -> {
+        script.getGrant().getMemberIds().forEach(id -> destroyed.add(script.cluster.getMachine(id)));
+        destroyed.forEach(Machine::crashProcess);
+        script.runForMillis(10_000);
+        script.cluster.executeAdminCommand(present, new AdminCommand.ForceRecover(List.of()));
+      }
+    }
+    script.runForMillis(15_000);
+    script.healAndConverge(destroyed.toArray(Machine[]::new));
+    script.runForMillis(15_000);
 
     assertThat(script.cluster.getMachines())
+        .filteredOn(Machine::isUp)
         .map(this::getTrack)
         .allMatch(track -> track == null || track.dropped());
   }

@@ -28,11 +28,13 @@ public final class Replica {
   public interface Observer {
     /**
      * Reports that {@code entry} now holds {@code state}, a later version than {@code previous}.
+     *
+     * @param previousIndexBound an index by which {@code previous} was saved
      */
-    void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous);
+    void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous, long previousIndexBound);
 
     /** Reports that {@code state} was removed because a new generation does not have its track. */
-    void onMissingFromGeneration(int shard, TrackState state);
+    void onMissingFromGeneration(int shard, TrackState state, long indexBound);
 
     /** Reports that {@code shard} has passed over tombstones that this replica never held. */
     void onTombstonesSkipped(int shard);
@@ -138,7 +140,7 @@ public final class Replica {
   private void createEntry(int shard, TrackState state, long indexBound) {
     ReplicaEntry entry = addEntry(shard, state, indexBound);
     shards[shard].unstoredChanges.addChange(entry, state, null);
-    observer.onChanged(entry, state, null);
+    observer.onChanged(entry, state, null, 0);
   }
 
   /** Applies {@code state} if it is newer than {@code entry}, the result of {@link #findEntry}. */
@@ -152,13 +154,14 @@ public final class Replica {
       TrackState previous = entry.getState();
       TrackState applied =
           isStaleTombstone(state, previous) ? createTombstone(previous, state.version()) : state;
+      long previousIndexBound = entry.indexBound;
       entry.indexBound = indexBound;
       setState(entry, applied, previous);
       long interval = state.observation().time() - previous.observation().time();
       if (state.version() == previous.version() + 1 && interval > 0) {
         entry.addIntervalSample(settings.precision().toMillis(interval));
       }
-      observer.onChanged(entry, applied, previous);
+      observer.onChanged(entry, applied, previous, previousIndexBound);
     } else if (state.version() == entry.getVersion()) {
       entry.indexBound = Math.min(entry.indexBound, indexBound);
     }
@@ -239,7 +242,7 @@ public final class Replica {
     if (isNewGeneration) {
       for (ReplicaEntry entry :
           removeEntries(replica, entry -> isOfEarlierGeneration(replica, entry.getState()))) {
-        observer.onMissingFromGeneration(shard, entry.getState());
+        observer.onMissingFromGeneration(shard, entry.getState(), entry.indexBound);
       }
     }
   }
