@@ -15,3 +15,14 @@ under the limit for attempts without effect.
 decisions a second, as saved ones are. The lower limit cannot hold for them, because the first entry must be written
 before the result is known. Refusing a credential's actions after 1,000 refusals would keep it, but would discard valid
 drops after an outage.
+
+## R24: fixed in 0.5.0
+
+Only refusals as `invalid` now use a budget of 1,000, with 2 more a second. Past it, the credential's actions get 429 before any entry is written.
+Refusals of an outage use none, so the objection above does not apply.
+
+The post still deletes no file, because a caller could then erase entries by adding others. While 64 full files (1 GiB) exist, every action uses the
+small budget. One credential then adds about 90 MB a day in place of 9 GB, by calculation from entries of 250 bytes.
+
+`refusedActionsKeepTheLimitOfAttemptsWithoutEffect` now asks for admission first, as every caller does. Without that, it contradicted
+`everyIntentGetsItsResult`. `tooManyFullFilesThrottleActionsUntilTheyAreArchived` covers the limit on files.

@@ -11,3 +11,9 @@
   activation itself.
 - **Tests:** `SoleVoterStartTest` fails without the fix. `SoleVoterTest` checks that such a cluster still starts.
 - **Cost:** A sole voter starts 4 s later while a member is absent, and not before it reaches one.
+
+## R15: fixed in 0.5.0
+
+A sole voter whose disk is empty or known to be old now waits for every member, or for `admin restore`, which its alarm names. `SoleVoterStartTest`
+gives the decision to the last member only, and `SoleVoterTest.soleVoterWithEmptyDiskWaitsForEveryMemberOrARestore` runs both remedies. The cost is
+that such a voter needs the command if a member is destroyed too.

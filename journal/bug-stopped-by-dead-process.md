@@ -28,3 +28,11 @@ process rejoins, the earlier one takes over and the replacement exits on its ret
 **Test.** `DuplicateProcessTest` and `PostProcessIT.postIgnoresSighup`.
 
 **Cost.** One field in protocol 6, and one record per start. A start with a slow clock can take 3 s longer.
+
+## R30: fixed in 0.5.0
+
+When the replacement returns, both processes run, so their ages can be compared. A process that takes a new number announces how long it had run by then.
+That is a constant, so a queue cannot falsify it. The peer adds it to the age of its contact. The replacement then takes a higher number, and the earlier process stops.
+The announced time is 10 s too low, because two processes of nearly one age would otherwise supersede each other for ever.
+
+The test is `DuplicateProcessTest.replacementThatWasCutOffStopsTheEarlierProcessOnItsReturn`. The cost is one field of an announcement, which 0.4.0 ignores.

@@ -17,3 +17,13 @@
   in doubt after the deadline, but the deadline ran on the stopped clock. The wall clock now counts too, and the answer is `unknown`.
 - **Tests:** `SystemClockTest` and `SuspendedPostTest`.
 - **Cost:** A post needs `/proc/uptime`.
+
+## R87: fixed in 0.5.0, unless both clocks stop
+
+`SuspensionDetector` adds a forward jump of the wall clock to every stated lag, until cluster time has followed it or a peer has echoed a later
+datagram. A step towards cluster time does not count. Moving the as-of times back was rejected, because queued datagrams advance them again.
+
+`SuspendedPostTest.jumpOfTheWallClockCountsAsLagUntilAPeerAnswers` runs a suspension and a step, and the class no longer tolerates a violation of
+`LagIsReported`. If both clocks stop, a suspension of a cut-off post gives the same inputs as none.
+
+The cost is that a wrong forward step states that lag for about a round trip, or at a cut-off post until it is reconnected.

@@ -12,3 +12,11 @@ cluster time, by which that state was recent. `CatchUpTracker` waits only while 
 of two posts, but a dropped track should not return even then. Withholding such states until two clocks agree is one option, but they may never agree.
 
 **Test.** `WrongClocksTest.oldDiskRevivesNoTrackWhenTwoPostsStartWithASlowClock` runs that seed, and is an expected failure. A change of the protocol's timing can make the seed miss the case.
+
+## R8: fixed in 0.5.0
+
+The cause above was right: the seed passes with this change, and failed without it. Each disk records the cluster time of its picture. A clock that
+precedes that time is the wrong one, so the post takes the other clock, and its peer follows. A clock that is slow by less than the outage is
+not refuted, but by it every tombstone that was collected before the outage is still old enough.
+
+`WrongClocksTest.slowClockOfTwoIsRefutedByTheStoredTime` covers either post. There is no cost.
