@@ -54,7 +54,7 @@ final class MergeEndings {
     return released;
   }
 
-  private static TrackFacts endMerges(TrackFacts facts, Predicate<MergeState> filter) {
+  static TrackFacts endMerges(TrackFacts facts, Predicate<MergeState> filter) {
     TrackFacts complete = IdPositions.storeLatestPositions(SharedDecisions.copyToAliases(facts));
     return advanceMerges(complete, Phase.SEPARATING, filter);
   }

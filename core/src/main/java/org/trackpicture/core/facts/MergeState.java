@@ -111,10 +111,14 @@ public record MergeState(
   }
 
   public MergeState withPhase(Phase newPhase) {
+    return withStart(startedAtMillis, newPhase);
+  }
+
+  public MergeState withStart(long newStartMillis, Phase newPhase) {
     return new MergeState(
         aliasId,
         primaryId,
-        startedAtMillis,
+        newStartMillis,
         newPhase,
         origin,
         isSeparatedByOperator,

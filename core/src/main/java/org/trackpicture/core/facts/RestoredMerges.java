@@ -76,14 +76,6 @@ final class RestoredMerges {
 
   /** A phase only advances, unless the merge has a later start. */
   private static MergeState restartMerge(MergeState merge, Phase phase) {
-    return new MergeState(
-        merge.aliasId(),
-        merge.primaryId(),
-        merge.startedAtMillis() + 1,
-        phase,
-        merge.origin(),
-        merge.isSeparatedByOperator(),
-        merge.primaryPosition(),
-        merge.aliasPosition());
+    return merge.withStart(merge.startedAtMillis() + 1, phase);
   }
 }

@@ -178,15 +178,15 @@ public record TrackFacts(
 
   /** Returns false if an operator or another source has described or reported the track too. */
   public boolean belongsOnlyTo(String source) {
-    long droppedAtMillis = getDroppedAtMillis(Scope.OWN);
+    Predicate<String> isSource = name -> Scope.getSourceName(name).equals(source);
     Decisions decisions = TrackView.selectAmendments(this);
     return decisions.affiliation() == null
         && decisions.label() == null
         && sources.stream()
-            .filter(facts -> facts.getLastActiveMillis() > droppedAtMillis)
-            .allMatch(facts -> facts.source().equals(source) || facts.source().isEmpty())
+            .filter(facts -> facts.getLastActiveMillis() > getDroppedAtMillis(facts.scope()))
+            .allMatch(facts -> isSource.test(facts.source()) || facts.source().isEmpty())
         && new AlertOrder(this)
-            .computeAlerts().stream().allMatch(alert -> alert.source().equals(source));
+            .getLiveAlerts().stream().flatMap(alert -> alert.sources().stream()).allMatch(isSource);
   }
 
   /**

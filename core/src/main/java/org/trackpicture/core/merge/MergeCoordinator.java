@@ -151,22 +151,28 @@ public final class MergeCoordinator {
     return null;
   }
 
+  /** A restoration does that, if it brings further facts of the alias to its former primary. */
+  private static boolean isRestartedSeparation(MergeState copy, MergeState merge) {
+    return copy.phase() == Phase.SEPARATING && copy.startedAtMillis() > merge.startedAtMillis();
+  }
+
   private @Nullable Request findNextStep(TrackState alias, MergeState merge) {
     TrackState primary = index.findPrimary(merge);
     String primaryId = primary == null ? index.resolveId(merge.primaryId()) : primary.id();
     MergeState copy = MergeIndex.findCopy(primary, alias.id(), merge);
     if (primary != null
         && copy != null
-        && copy.startedAtMillis() == merge.startedAtMillis()
         && !copy.isActive()
-        && merge.phase() != Phase.SEPARATED) {
+        && (copy.startedAtMillis() == merge.startedAtMillis()
+            ? merge.phase() != Phase.SEPARATED
+            : isRestartedSeparation(copy, merge))) {
       // Such a primary first fetches the facts of its aliases from its own former primary.
       if (MergedFacts.isSeparating(primary.attributes().facts().explicitFacts())) {
         return null;
       }
       return new Request.MergeStep(
           alias.id(),
-          merge.withPhase(Phase.SEPARATED),
+          merge.withStart(copy.startedAtMillis(), Phase.SEPARATED),
           MergedFacts.extractAliasFacts(primary, alias.id(), settings));
     }
     if (copy == null ? merge.phase() != Phase.SEPARATED : !copy.includesMerge(merge)) {

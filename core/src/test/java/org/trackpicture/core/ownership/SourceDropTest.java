@@ -21,6 +21,15 @@ class SourceDropTest extends SequencedTrack {
   }
 
   @Test
+  void alertThatTheDroppedSourceHasRepeatedIsKept() {
+    submitRequest(createAlert(590, "beacon"));
+    submitRequest(createAlert(591, SENSOR));
+
+    assertThat(dropSourceAt(595)).isInstanceOf(Result.Superseded.class);
+    assertThat(getState().attributes().isAlert()).isTrue();
+  }
+
+  @Test
   void trackCountsAsDroppedOnce() {
     submitRequest(createReport(590));
 

@@ -50,7 +50,7 @@ public final class FakeCluster implements Clock {
   /** Posts whose messages do not arrive, and which are overdue but not yet suspected. */
   public final Set<Integer> stalledIds = new HashSet<>();
 
-  public final Roster roster;
+  public Roster roster;
   public long nowMillis = 1;
   public long delayMillis = FakeLinks.DELAY_MILLIS;
 

@@ -1,5 +1,14 @@
 package org.trackpicture.core.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.cluster.ClusterVersions;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.History;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -146,6 +155,35 @@ class GenerationTest {
 
     assertThat(ahead.getLiveTracks()).isEmpty();
     assertThat(ahead.dissemination.getStatus().shards()).noneMatch(PictureStatus.Shard::withheld);
+  }
+
+  /** Format 1 stores no time of an amendment, so a join of two versions keeps the greater value. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void convertedAncestorIsNotRestored(boolean isConverted) {
+    if (isConverted) {
+      cluster.roster = cluster.roster.withHistory(History.createConverted(new UUID(0, 1), 0));
+    }
+    Observation observation = cluster.saveReport("track").observation();
+    cluster.saveUpdate("track", observation, createAmended(Affiliation.HOSTILE), false);
+    cluster.runUntilConverged(1_000);
+    cluster.isolatedIds.add(ahead.id);
+    cluster.saveUpdate("track", observation, createAmended(Affiliation.FRIEND), false);
+    cluster.runFor(1_000);
+    shard.startGeneration(cluster.getPost(3).dissemination.getTracks(shard.shard));
+    cluster.assignPair(shard.shard, 3, 4);
+    Grant grant = shard.grant;
+    shard.grant =
+        new Grant(grant.shard(), grant.epoch(), grant.owner(), grant.standbys(), 1, Grant.Reason.DISK_RECOVERY, 1, ClusterVersions.FIRST, false, null);
+
+    cluster.isolatedIds.clear();
+    cluster.runFor(10_000);
+
+    assertThat(ahead.resubmittedRequests.isEmpty()).isEqualTo(isConverted);
+  }
+
+  private static Attributes createAmended(Affiliation affiliation) {
+    return new Attributes(Domain.LAND, Affiliation.UNKNOWN, "", affiliation, null);
   }
 
   @Test

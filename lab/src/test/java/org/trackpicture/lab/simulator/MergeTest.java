@@ -116,6 +116,27 @@ class MergeTest {
   }
 
   @Test
+  void sourceDropEndsTheSourcesMergedTrack() {
+    for (String id : List.of(primaryId, aliasId)) {
+      submitRequest(
+          new Request.Report(id, createObservation(LATITUDE), "faulty", ADDRESSED, Quality.NONE));
+    }
+    waitForTrack(aliasId, track -> true);
+    waitForMerge();
+    assertThat(getTrack(radio, primaryId).attributes().belongsOnlyTo("faulty")).isTrue();
+
+    submitRequest(
+        Request.Withdrawal.createSourceDrop(
+            primaryId, "faulty", cluster.scheduler.getTrueWallMillis()));
+
+    waitForTrack(primaryId, TrackState::dropped);
+    for (int seconds = 0; seconds < 90; seconds++) {
+      script.runForMillis(1_000);
+      assertThat(getTrack(radio, aliasId).dropped()).isTrue();
+    }
+  }
+
+  @Test
   void eachIdKeepsItsOwnAlertOfOneKind() {
     mergeTracks();
     for (String id : List.of(aliasId, primaryId)) {

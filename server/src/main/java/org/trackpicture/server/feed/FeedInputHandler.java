@@ -279,35 +279,49 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
             trackId, resolveSource(trackId, Description.NONE), timeMillis, drops);
     boolean isOperator = credential.role().allowsPermission(Permission.AMEND_TRACKS);
     Request request = stampRequest(isOperator ? withdrawal.toOperatorRequest() : withdrawal);
-    AuditLog auditLog = services.accessControl().getAuditLog();
-    if (!drops) {
-      submitRequest(request);
-    } else if (auditLog.admitAction(credential)) {
-      String remoteAddress = sender.toString();
-      submitter.delaySubmissions(
-          auditLog.appendRequest(credential, remoteAddress, "drop", trackId));
-      origin.onRequest(request);
-      submitter.submitRequest(
-          credential.id(),
-          request,
-          result -> {
-            auditLog.appendResult(credential, remoteAddress, "drop", trackId, result);
-            onLastResult(request, result);
-          });
-    } else {
+    if (trySubmitAudited(drops ? "drop" : "withdraw", request)) {
+      return;
+    }
+    if (drops) {
       origin.onRefusal(request);
       onEvent("audit_limit");
+    } else {
+      submitRequest(request);
     }
+  }
+
+  /** Returns false, and submits nothing, for a sensor or past the budget of audited actions. */
+  private boolean trySubmitAudited(String action, Request request) {
+    AuditLog auditLog = services.accessControl().getAuditLog();
+    if (!credential.role().allowsPermission(Permission.AMEND_TRACKS)
+        || !auditLog.admitAction(credential)) {
+      return false;
+    }
+    String remoteAddress = sender.toString();
+    submitter.delaySubmissions(
+        auditLog.appendRequest(credential, remoteAddress, action, request.trackId()));
+    origin.onRequest(request);
+    submitter.submitRequest(
+        credential.id(),
+        request,
+        result -> {
+          auditLog.appendResult(credential, remoteAddress, action, request.trackId(), result);
+          onLastResult(request, result);
+        });
+    return true;
   }
 
   @Override
   public void onCancellation(
       String trackId, @Nullable AlertKind kind, long timeMillis, boolean isDated) {
     if (isAllowed(Permission.SUBMIT_REPORTS)) {
-      submitRequest(
+      Request request =
           stampRequest(
               Request.Withdrawal.createCancellation(
-                  trackId, resolveSource(trackId, Description.NONE), timeMillis, kind)));
+                  trackId, resolveSource(trackId, Description.NONE), timeMillis, kind));
+      if (!trySubmitAudited("cancel", request)) {
+        submitRequest(request);
+      }
     }
   }
 

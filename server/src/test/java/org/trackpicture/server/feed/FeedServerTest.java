@@ -83,6 +83,23 @@ class FeedServerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', false", "allow_drops = true, true"})
+  void cancellationIsAuditedIfTheFeedIsAnOperator(String setting, boolean isAudited)
+      throws Exception {
+    try (FeedServer unused = startServer(setting);
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      String event = CotDecoderTest.createEvent("a", "b-a-o-can", "");
+      socket.getOutputStream().write(event.getBytes(StandardCharsets.UTF_8));
+
+      FakePost.waitUntil(() -> !post.requests.isEmpty());
+      auditLog.close();
+
+      assertThat(Files.readString(directory.resolve("audit.log")).contains("\"action\":\"cancel\""))
+          .isEqualTo(isAudited);
+    }
+  }
+
   @Test
   void protobufStreamIsRead() throws Exception {
     try (FeedServer unused = startServer("");
