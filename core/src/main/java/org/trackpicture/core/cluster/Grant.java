@@ -118,7 +118,9 @@ public record Grant(
         || (resumedEpoch > 0 && logGeneration < generation && isAfterResumedLog);
   }
 
-  /** Returns whether this generation began with every version that was saved up to {@code index}. */
+  /**
+   * Returns whether this generation began with every version that was saved up to {@code index}.
+   */
   public boolean includesIndex(long index) {
     return index <= resumedIndex
         && resumedIndex != 0
@@ -127,7 +129,19 @@ public record Grant(
 
   /** Returns this grant with {@code index} as its {@link #resumedIndex}, if its version has one. */
   public Grant withResumedIndex(long index) {
-    return new Grant(shard, epoch, owner, standbys, generation, reason, diskRecoveryCount, clusterVersion, firstStandbyOwnsBallot, formerHolders, resumedEpoch, clusterVersion >= ClusterVersions.V8 ? index : 0);
+    return new Grant(
+        shard,
+        epoch,
+        owner,
+        standbys,
+        generation,
+        reason,
+        diskRecoveryCount,
+        clusterVersion,
+        firstStandbyOwnsBallot,
+        formerHolders,
+        resumedEpoch,
+        clusterVersion >= ClusterVersions.V8 ? index : 0);
   }
 
   /** Returns the first standby. */

@@ -98,7 +98,9 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
   private TrackFacts joinAtAlias(
       Request.MergeStep step, TrackState held, TrackFacts heldFacts, long nowMillis) {
     // A primary that returns nothing no longer exists, which it would with a lasting alert.
-    boolean endsMerge = MergedFacts.findPrimaryId(heldFacts) != null && !step.merge().holdsFacts();
+    boolean endsMerge =
+        step.merge().primaryId().equals(MergedFacts.findPrimaryId(heldFacts))
+            && !step.merge().holdsFacts();
     TrackFacts facts =
         endsMerge && step.facts().equals(TrackFacts.NONE)
             ? heldFacts.expireAlerts(Long.MAX_VALUE)
@@ -127,6 +129,10 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
                     settings));
     TrackFacts joined =
         facts.joinFacts(step.getAllFacts().withPosition(isOfObject ? returned : null));
+    if (!step.merge().isActive()) {
+      joined = RestoredMerges.repeatTransfer(heldFacts, joined);
+    }
+
     // The id of the position from before the merge can have left the primary meanwhile.
     String positionId = Scope.getAliasId(Objects.requireNonNull(joined.position()).source());
     return isOfObject && !MergedFacts.isMerged(joined, positionId)

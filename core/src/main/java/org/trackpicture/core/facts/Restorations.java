@@ -150,7 +150,9 @@ public final class Restorations {
             ? inheritValidity(restored, presentPosition)
             : inheritValidity(presentFacts, restoredPosition);
     TrackFacts facts =
-        RestoredMerges.joinFacts(ImportAdmission.removeReplaced(confirmed, restored), expireNewAlerts(restored, presentFacts, nowMillis));
+        RestoredMerges.joinFacts(
+            ImportAdmission.removeReplaced(confirmed, restored),
+            expireNewAlerts(restored, presentFacts, nowMillis));
     facts = FactLimits.limitFacts(facts.withPosition(position.withMinTime(minTime)), settings);
     TrackView view = TrackView.computeView(facts, settings);
     TrackState contents =

@@ -23,7 +23,12 @@ final class RestoredMerges {
             .map(
                 merge ->
                     hasRivalPrimaries && merge.aliasId().isEmpty() && merge.isActive()
-                        ? merge.withPhase(Phase.SEPARATING)
+                        ? new MergeState(
+                            merge.primaryId(),
+                            merge.startedAtMillis(),
+                            Phase.SEPARATING,
+                            merge.origin(),
+                            /* isSeparatedByOperator= */ true)
                         : reopenMerge(merge, joined, present, restored))
             .toList());
   }
@@ -63,6 +68,20 @@ final class RestoredMerges {
             && !hasTransferred(restored, merge, joined)
         ? restartMerge(merge, Phase.MERGED)
         : merge;
+  }
+
+  /**
+   * Returns {@code joined} with a new start of the track's own merge, if a former primary has
+   * returned statements that the present one lacks.
+   */
+  static TrackFacts repeatTransfer(TrackFacts alias, TrackFacts joined) {
+    MergeState merge = MergedFacts.findActiveMerge(joined);
+    return merge != null
+            && merge.phase() == Phase.MERGED
+            && merge.equals(MergedFacts.findActiveMerge(alias))
+            && !hasTransferred(alias, merge, joined)
+        ? joined.joinMerge(restartMerge(merge, Phase.MERGED))
+        : joined;
   }
 
   /** Returns whether {@code alias} had all statements of {@code joined} when it made the merge. */

@@ -37,7 +37,8 @@ final class FirstEpochProposer {
         member.proposeNewLog(
             new ShardLog(),
             placement.selectStandbys(member.getShard(), Set.of()),
-            Grant.Reason.BOOTSTRAP, 0);
+            Grant.Reason.BOOTSTRAP,
+            0);
       }
     }
   }

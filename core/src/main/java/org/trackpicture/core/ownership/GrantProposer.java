@@ -20,7 +20,6 @@ import org.trackpicture.core.ownership.ShardMessages.PrepareRequest;
 import org.trackpicture.core.ownership.ShardMessages.ProposalNotice;
 import org.trackpicture.core.placement.PlacementPolicy;
 import org.trackpicture.core.replication.log.LogPosition;
-import org.trackpicture.core.track.Generations;
 
 /**
  * This post's proposal for the next epoch of one shard, and the last one that it was told of.

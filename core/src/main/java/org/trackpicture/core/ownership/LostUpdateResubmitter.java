@@ -1,7 +1,5 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.facts.Restorations;
-import org.trackpicture.core.cluster.ClusterSettings;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,9 +8,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.facts.Restorations;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.RecordLog;
@@ -20,7 +20,6 @@ import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.track.Generations;
-import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
@@ -88,9 +87,12 @@ final class LostUpdateResubmitter {
   void onGrant(Grant grant, StoredLog storedLog) {
     ShardLog log = storedLog.getLog();
     // A fence keeps every log, and only its successor says what the recovery has included.
-    if (!grant.isFence() && grant.canLackUpdatesOfLog(storedLog.getPosition().epoch(), log.getIndex())) {
+    if (!grant.isFence()
+        && grant.canLackUpdatesOfLog(storedLog.getPosition().epoch(), log.getIndex())) {
       boolean hasVersions =
-          dissemination.getRestorationTracker().includesIndex(grant.shard(), grant.generation(), log.getIndex());
+          dissemination
+              .getRestorationTracker()
+              .includesIndex(grant.shard(), grant.generation(), log.getIndex());
       addAndStore(
           grant.shard(),
           grant.generation(),
@@ -102,7 +104,8 @@ final class LostUpdateResubmitter {
   }
 
   private Request.Restoration createRestoration(TrackState state, ShardLog log) {
-    return new Request.Restoration(state, false, log.getMemberState().getFacts(state, settings.precision()));
+    return new Request.Restoration(
+        state, false, log.getMemberState().getFacts(state, settings.precision()));
   }
 
   private void addAndStore(int shard, int generation, List<Request.Restoration> states) {

@@ -1,6 +1,5 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.track.Generations;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -22,6 +21,7 @@ import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaAnswer;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaQuery;
 import org.trackpicture.core.replication.Dissemination;
+import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.MalformedDataException;
 
@@ -147,7 +147,8 @@ final class ReplicaMerge {
   }
 
   private byte[] encodeAnswer(LogBatch snapshot, boolean sendsTables) {
-    return (sendsTables ? snapshot : snapshot.withoutTables()).compressBatch(new TrackEncoder(settings.precision()));
+    return (sendsTables ? snapshot : snapshot.withoutTables())
+        .compressBatch(new TrackEncoder(settings.precision()));
   }
 
   /** Returns {@code snapshot} without the tracks that have no hidden facts. */

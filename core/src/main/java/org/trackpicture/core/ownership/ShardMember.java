@@ -186,7 +186,8 @@ final class ShardMember {
    *
    * @param resumedIndex see {@link Grant#resumedIndex}
    */
-  void proposeNewLog(ShardLog log, List<Integer> standbyIds, Grant.Reason reason, long resumedIndex) {
+  void proposeNewLog(
+      ShardLog log, List<Integer> standbyIds, Grant.Reason reason, long resumedIndex) {
     if (!standbyIds.isEmpty()) {
       proposedLog = log;
       List<Incarnation> group = new ArrayList<>(List.of(membership.getLocalIncarnation()));

@@ -132,7 +132,10 @@ final class ShardRecovery {
       merge = null;
     } else {
       member.proposeNewLog(
-          log, placement.selectStandbys(grant.shard(), Set.of()), Grant.Reason.FORCED_RECOVERY, Objects.requireNonNull(merge).getCompleteIndex());
+          log,
+          placement.selectStandbys(grant.shard(), Set.of()),
+          Grant.Reason.FORCED_RECOVERY,
+          Objects.requireNonNull(merge).getCompleteIndex());
     }
   }
 

@@ -1,6 +1,5 @@
 package org.trackpicture.core.replication;
 
-import org.trackpicture.core.track.Generations;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -28,6 +27,7 @@ import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.replication.stream.CompactedStreams;
 import org.trackpicture.core.replication.stream.RelaySelector;
 import org.trackpicture.core.replication.stream.StreamContext;
+import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackFilter;
@@ -148,14 +148,19 @@ public final class Dissemination {
 
   private final class ChangeDispatcher implements Replica.Observer {
     @Override
-    public void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous, long previousIndexBound) {
+    public void onChanged(
+        ReplicaEntry entry,
+        TrackState state,
+        @Nullable TrackState previous,
+        long previousIndexBound) {
       if (entry.isUndated() || entry.hasBeenAlert()) {
         observationHistory.addState(state);
       }
       changeListener.accept(state);
       boolean isLossless =
           previous != null
-              && restorationTracker.continuesState(entry.shard, state, previous, previousIndexBound);
+              && restorationTracker.continuesState(
+                  entry.shard, state, previous, previousIndexBound);
       shown.onChanged(replica, entry, state, previous, isLossless);
       streams.onChanged(entry, state, previous, inputMillis);
     }

@@ -1,13 +1,13 @@
 package org.trackpicture.core.replication;
 
-import org.trackpicture.core.cluster.History;
-import org.trackpicture.core.cluster.Eras;
-import org.trackpicture.core.cluster.Grant;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.Eras;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.facts.Restorations;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.replica.Replica;

@@ -1,6 +1,5 @@
 package org.trackpicture.core.replication;
 
-import org.trackpicture.core.facts.MergedFacts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.ExpiryTime;
+import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.Restorations;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
@@ -224,7 +224,11 @@ final class ShownPicture {
 
   /** {@code isLossless} says that {@code state} follows from {@code previous}. */
   void onChanged(
-      Replica replica, ReplicaEntry entry, TrackState state, @Nullable TrackState previous, boolean isLossless) {
+      Replica replica,
+      ReplicaEntry entry,
+      TrackState state,
+      @Nullable TrackState previous,
+      boolean isLossless) {
     TrackState retained = retainedById.isEmpty() ? null : retainedById.get(state.id());
     if (retained != null) {
       if (previous != null && !isLossless) {
@@ -238,7 +242,8 @@ final class ShownPicture {
       reportIfLost(retained, state);
     } else if (previous != null
         && isOfLaterGeneration(state, previous)
-        && (!isLossless || (isOlder(state, previous) && !MergedFacts.canStepBack(previous, state)))) {
+        && (!isLossless
+            || (isOlder(state, previous) && !MergedFacts.canStepBack(previous, state)))) {
       if (isBehind(state, previous)) {
         hideState(state, previous, replica.getShard(entry.shard));
         return;

@@ -196,7 +196,8 @@ public record Attributes(
 
   /** Returns false if this version shows that an operator or another source has a part in it. */
   public boolean belongsOnlyTo(String onlySource) {
-    return Scope.getSourceName(source).equals(onlySource) && facts.facts().belongsOnlyTo(onlySource);
+    return Scope.getSourceName(source).equals(onlySource)
+        && facts.facts().belongsOnlyTo(onlySource);
   }
 
   public boolean isExercise() {

@@ -273,7 +273,8 @@ public final class FakePost implements ClusterView, PictureListener {
         this,
         new Replica.Observer() {
           @Override
-          public void onChanged(ReplicaEntry entry, TrackState state, TrackState previous, long indexBound) {}
+          public void onChanged(
+              ReplicaEntry entry, TrackState state, TrackState previous, long indexBound) {}
 
           @Override
           public void onMissingFromGeneration(int shard, TrackState state, long indexBound) {}

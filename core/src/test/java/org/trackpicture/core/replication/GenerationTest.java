@@ -1,23 +1,23 @@
 package org.trackpicture.core.replication;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.trackpicture.core.track.Domain;
-import org.trackpicture.core.track.Affiliation;
-import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Observation;
-import org.trackpicture.core.cluster.ClusterVersions;
-import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.cluster.History;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.ClusterVersions;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -165,18 +165,29 @@ class GenerationTest {
       cluster.roster = cluster.roster.withHistory(History.createConverted(new UUID(0, 1), 0));
     }
     Observation observation = cluster.saveReport("track").observation();
-    cluster.saveUpdate("track", observation, createAmended(Affiliation.HOSTILE), false);
+    TrackState earlier =
+        cluster.saveUpdate("track", observation, createAmended(Affiliation.HOSTILE), false);
     cluster.runUntilConverged(1_000);
-    cluster.isolatedIds.add(ahead.id);
-    cluster.saveUpdate("track", observation, createAmended(Affiliation.FRIEND), false);
-    cluster.runFor(1_000);
-    shard.startGeneration(cluster.getPost(3).dissemination.getTracks(shard.shard));
+    shard.startGeneration(
+        List.of(
+            earlier
+                .withObservation(earlier.version() + 1, observation)
+                .withAttributes(createAmended(Affiliation.FRIEND))));
     cluster.assignPair(shard.shard, 3, 4);
     Grant grant = shard.grant;
     shard.grant =
-        new Grant(grant.shard(), grant.epoch(), grant.owner(), grant.standbys(), 1, Grant.Reason.DISK_RECOVERY, 1, ClusterVersions.FIRST, false, null);
+        new Grant(
+            grant.shard(),
+            grant.epoch(),
+            grant.owner(),
+            grant.standbys(),
+            1,
+            Grant.Reason.DISK_RECOVERY,
+            1,
+            ClusterVersions.FIRST,
+            false,
+            null);
 
-    cluster.isolatedIds.clear();
     cluster.runFor(10_000);
 
     assertThat(ahead.resubmittedRequests.isEmpty()).isEqualTo(isConverted);

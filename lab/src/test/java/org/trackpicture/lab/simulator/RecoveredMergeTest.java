@@ -110,7 +110,13 @@ class RecoveredMergeTest {
       case "report", "raise" ->
           new Request.Report(
               trackId,
-              new Observation(script.cluster.settings.precision().toTime(nowMillis), 500_000, 100_000, 100, 0, 0),
+              new Observation(
+                  script.cluster.settings.precision().toTime(nowMillis),
+                  500_000,
+                  100_000,
+                  100,
+                  0,
+                  0),
               "sensor " + words[1],
               new Description(null, null, null, words[0].equals("raise") ? "b-a-o-tbl" : null),
               Quality.NONE.withValidity(900));
@@ -119,10 +125,20 @@ class RecoveredMergeTest {
               trackId, "sensor " + words[1], nowMillis, AlertKind.EMERGENCY);
       case "amend" ->
           new Request.Amendment(
-              trackId, Request.NO_OPERATION_ID, script.workload.createOrigin(), true, Affiliation.HOSTILE, false, null);
+              trackId,
+              Request.NO_OPERATION_ID,
+              script.workload.createOrigin(),
+              true,
+              Affiliation.HOSTILE,
+              false,
+              null);
       default ->
           new Request.Merge(
-              trackId, Request.NO_OPERATION_ID, script.workload.createOrigin(), 0, words.length > 2 ? getTrackId(words[2]) : "");
+              trackId,
+              Request.NO_OPERATION_ID,
+              script.workload.createOrigin(),
+              0,
+              words.length > 2 ? getTrackId(words[2]) : "");
     };
   }
 }

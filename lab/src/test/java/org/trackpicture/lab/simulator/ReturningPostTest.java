@@ -1,6 +1,5 @@
 package org.trackpicture.lab.simulator;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.track.Affiliation;
@@ -86,7 +86,10 @@ class ReturningPostTest {
           script.cluster.executeAdminCommand(
               present, new AdminCommand.Restore(List.of(absent.toString()), false));
       default -> {
-        script.getGrant().getMemberIds().forEach(id -> destroyed.add(script.cluster.getMachine(id)));
+        script
+            .getGrant()
+            .getMemberIds()
+            .forEach(id -> destroyed.add(script.cluster.getMachine(id)));
         destroyed.forEach(Machine::crashProcess);
         script.runForMillis(10_000);
         script.cluster.executeAdminCommand(present, new AdminCommand.ForceRecover(List.of()));

@@ -31,7 +31,11 @@ public final class Replica {
      *
      * @param previousIndexBound an index by which {@code previous} was saved
      */
-    void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous, long previousIndexBound);
+    void onChanged(
+        ReplicaEntry entry,
+        TrackState state,
+        @Nullable TrackState previous,
+        long previousIndexBound);
 
     /** Reports that {@code state} was removed because a new generation does not have its track. */
     void onMissingFromGeneration(int shard, TrackState state, long indexBound);
