@@ -194,10 +194,15 @@ class TakClientIT extends SharedTakCluster {
       for (String uid : List.of("patrol", "patrol-9-1-1", "casualty")) {
         sender.sendEvent(formatCotEvent(uid, "b-a-o-can", getTimeBefore(0), 10));
       }
-      assertThat(filtered.waitForRecord("type", "b-a-o-can").path("uid").asText())
-          .isEqualTo("patrol-9-1-1");
       filtered.waitForRecord("link", "casualty");
       cluster.waitForTrack("patrol", Track::stale);
+      // The first picture can have cancellations for the other tests' tracks.
+      waitUntil(
+          () ->
+              assertThat(filtered.readRecords("type", "b-a-o-can"))
+                  .map(event -> event.path("uid").asText())
+                  .filteredOn(uid -> uid.startsWith("patrol") || uid.startsWith("casualty"))
+                  .containsOnly("patrol-9-1-1"));
     }
   }
 
