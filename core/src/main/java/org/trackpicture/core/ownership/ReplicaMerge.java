@@ -86,8 +86,8 @@ final class ReplicaMerge {
   void startMerge(ShardLog ownLog, int holderId, long baseIndex, boolean isUnanimous) {
     this.holderId = holderId;
     this.baseIndex = baseIndex;
-    ownWatermark = dissemination.getWatermark(grant.shard());
     this.isUnanimous = isUnanimous;
+    ownWatermark = dissemination.getWatermark(grant.shard());
     deadlineMillis =
         clock.getMonotonicMillis() + (baseIndex < 0 ? FORCED_TIMEOUT_MILLIS : TIMEOUT_MILLIS);
     if (holderId == Placement.NO_POST) {
