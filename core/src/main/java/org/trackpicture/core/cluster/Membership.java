@@ -25,6 +25,7 @@ public final class Membership implements ClusterView {
   private final ClusterClock clusterClock;
   private final Stability stability = new Stability();
   private final Map<Integer, Long> fastAtMillisByPost = new HashMap<>();
+  private int trackCapacity = Integer.MAX_VALUE;
   private int freeTrackCount = Integer.MAX_VALUE;
 
   public Membership(
@@ -92,7 +93,13 @@ public final class Membership implements ClusterView {
         hiddenWeight += isReachable(post.id()) ? announcement.hiddenWeight() : 0;
       }
     }
+    trackCapacity = maxTrackCount;
     freeTrackCount = maxTrackCount - heldTrackCount - hiddenWeight;
+  }
+
+  /** Returns the smallest announced capacity. */
+  public int getTrackCapacity() {
+    return trackCapacity;
   }
 
   /** Takes {@code storedMillis} as a lower bound of cluster time, until other clocks are heard. */

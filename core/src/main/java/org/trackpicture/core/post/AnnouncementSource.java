@@ -53,7 +53,7 @@ final class AnnouncementSource {
   Announcement createAnnouncement(
       boolean hasCaughtUp, boolean draining, int maxTrackCount, int hiddenWeight) {
     int stepCount = WEIGHT_STEPS_PER_POST * Math.max(32, localPost.getPeerIds().size());
-    int weightStep = Math.max(1, maxTrackCount / stepCount);
+    int weightStep = Math.max(1, membership.getTrackCapacity() / stepCount);
     if (Math.abs(hiddenWeight - announcedWeight) >= weightStep) {
       announcedWeight = hiddenWeight;
     }
