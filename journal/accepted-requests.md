@@ -22,7 +22,8 @@ After an `overloaded` refusal, or above half of its memory, the table keeps only
 Three reports per track would otherwise triple the load of a link that is already full.
 
 What can still differ from a connected post: the choice between several sensors that report one track, which depends on their intervals;
-a position that is older than `expiry_seconds` when the outage ends; and the order between a feed's requests and the outbox's.
+a position that has expired when the outage ends; and the order between a feed's requests and the outbox's. An owner refuses a decision that is
+older than `expiry_seconds`, so the outbox then submits the entry's report, whose alert or validity can last longer.
 
 ## Contacts
 

@@ -22,7 +22,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.ingress.Ingress;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -238,10 +240,22 @@ public final class Outbox implements AutoCloseable {
     writeChanges();
     if (!entries.isEmpty()) {
       attempt =
-          post.submitRequests(CLIENT_ID, createRequests(entries))
+          post.submitRequests(CLIENT_ID, entries.stream().map(this::createAttempt).toList())
               .thenAcceptAsync(
                   results -> TaskErrors.runTask(() -> applyResults(entries, results)), executor);
     }
+  }
+
+  /**
+   * An owner takes no decision that is older than a track's expiry. An alert or a stated validity
+   * can last longer, and the owner judges that in the entry's report.
+   */
+  private Request createAttempt(OutboxEntry entry) {
+    Request.ManualEntry request = entry.createRequest(settings.precision());
+    long ageMillis = post.getClusterTimeMillis() - entry.decidedAtMillis();
+    return ageMillis + Ingress.TIMEOUT_MILLIS < settings.expiryMillis()
+        ? request
+        : new Receipt(Receipt.Channel.API, entry.decidedAtMillis()).stampRequest(request.report());
   }
 
   /** Applies what has become known since {@code entry} was accepted. */

@@ -103,7 +103,7 @@ public record OutboxEntry(
     }
     boolean isFinal = ProvisionalTime.readTime(post) == null;
     long correctionMillis = acceptedAt.computeCorrectionMillis(post);
-    ProvisionalTime corrected = acceptedAt.applyCorrection(correctionMillis);
+    ProvisionalTime corrected = acceptedAt.applyCorrection(correctionMillis, post);
     long newDecidedAtMillis = decidedAtMillis;
     long observedAtMillis = findObservedAtMillis();
     if (correctionMillis != 0) {

@@ -115,7 +115,7 @@ public final class PendingRequest {
     if (correctionMillis != 0) {
       request = shiftTimes(request, acceptedAt, correctionMillis, precision);
     }
-    acceptedAt = isFinal ? null : acceptedAt.applyCorrection(correctionMillis);
+    acceptedAt = isFinal ? null : acceptedAt.applyCorrection(correctionMillis, post);
     return correctionMillis != 0;
   }
 

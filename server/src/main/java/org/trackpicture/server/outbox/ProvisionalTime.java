@@ -38,10 +38,12 @@ public record ProvisionalTime(
     if (monotonicMillis != null) {
       actualMillis = nowMillis - (post.getMonotonicMillis() - monotonicMillis);
     } else {
-      // Cluster time is ahead of the wall clock only while it is a stored lower bound.
-      long minMillis = wallMillis < clusterMillis - TOLERANCE_MILLIS ? clusterMillis : 0;
+      // The wall clock can have been set since. One that was behind left a stored lower bound.
+      long skewMillis = post.getStatus().clockSkewMillis();
+      boolean wasSetForward =
+          wallMillis < clusterMillis - TOLERANCE_MILLIS && skewMillis >= -TOLERANCE_MILLIS;
       actualMillis =
-          Math.min(nowMillis, Math.max(minMillis, wallMillis - post.getStatus().clockSkewMillis()));
+          Math.min(nowMillis, Math.max(wasSetForward ? clusterMillis : 0, wallMillis - skewMillis));
     }
     long correctionMillis = actualMillis - clusterMillis;
     return Math.abs(correctionMillis) > TOLERANCE_MILLIS ? correctionMillis : 0;
@@ -57,12 +59,16 @@ public record ProvisionalTime(
         : statedMillis >= startMillis && statedMillis <= clusterMillis + TOLERANCE_MILLIS;
   }
 
-  ProvisionalTime applyCorrection(long correctionMillis) {
+  /** The result follows the monotonic clock of this process, so it is estimated only once. */
+  ProvisionalTime applyCorrection(long correctionMillis, PostHandle post) {
+    long correctedMillis = clusterMillis + correctionMillis;
     return new ProvisionalTime(
-        clusterMillis + correctionMillis,
+        correctedMillis,
         startMillis + correctionMillis,
-        wallMillis,
-        monotonicMillis);
+        monotonicMillis != null ? wallMillis : correctedMillis + post.getStatus().clockSkewMillis(),
+        monotonicMillis != null
+            ? monotonicMillis
+            : post.getMonotonicMillis() - (post.getClusterTimeMillis() - correctedMillis));
   }
 
   /** Returns this time as a later process can use it. */

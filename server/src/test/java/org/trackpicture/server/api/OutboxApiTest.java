@@ -366,6 +366,33 @@ class OutboxApiTest extends ApiFixture {
   }
 
   @Test
+  void entryKeepsItsTimeAfterARestartWithACorrectedClock() throws Exception {
+    post.state = PostStatus.State.RECOVERING;
+    post.nowMillis = FakePost.NOW_MILLIS + 600_000;
+    sendRequest("PUT", PATH, BODY);
+    outbox.close();
+    post.nowMillis = FakePost.NOW_MILLIS;
+    restartServer();
+    outbox.submitEntries();
+
+    outbox.close();
+    post.advanceTime(60_000);
+    restartServer();
+    outbox.submitEntries();
+    assertThat(outbox.getEntries().get(0).decidedAtMillis()).isEqualTo(FakePost.NOW_MILLIS);
+  }
+
+  @Test
+  void emergencyIsSavedAfterAnOutageThatExceedsTheExpiryTime() throws Exception {
+    addEntry("{\"lat\":54,\"lon\":18,\"cot_type\":\"b-a-o-tbl\"}", 0);
+    post.advanceTime(2 * FakePost.SETTINGS.expiryMillis());
+
+    assertThat(submitEntries().attributes().alerts())
+        .singleElement()
+        .matches(alert -> alert.statedAtMillis() == FakePost.NOW_MILLIS);
+  }
+
+  @Test
   void entryOfARevokedCredentialIsNeverSubmitted() throws Exception {
     token = "secret-operator";
     addEntry(BODY, 0);
@@ -477,7 +504,7 @@ class OutboxApiTest extends ApiFixture {
     ShardLog log = new ShardLog();
     Sequencer sequencer =
         new Sequencer(FakePost.SETTINGS, log, 1, 0, () -> 1_000, new ObservationHistory());
-    post.requests.forEach(request -> sequencer.sequenceRequest(request, FakePost.NOW_MILLIS));
+    post.requests.forEach(request -> sequencer.sequenceRequest(request, post.nowMillis));
     return log.getTrack("kestrel/voice");
   }
 
