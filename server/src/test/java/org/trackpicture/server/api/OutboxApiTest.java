@@ -433,6 +433,19 @@ class OutboxApiTest extends ApiFixture {
   }
 
   @Test
+  @ExpectedFailure(bug = "outbox-on-one-disk", message = "requests after the loss of the disk")
+  void entryIsSavedAfterTheLossOfItsDisk() throws Exception {
+    addEntry(BODY, 0);
+    outbox.close();
+    Files.delete(directory.resolve(Outbox.FILE_NAME));
+    restartServer();
+    reconnectPost(null);
+    outbox.submitEntries();
+
+    assertThat(post.requests).as("requests after the loss of the disk").isNotEmpty();
+  }
+
+  @Test
   void invalidEntriesAndViewersAreRefused() throws Exception {
     assertThat(addEntry("{\"lat\":91,\"lon\":18}", 0).text()).contains("400", "lat");
     assertThat(addEntry("{\"lat\":54,\"lon\":18,\"observed_at\":1800000060000}", 0).text())
