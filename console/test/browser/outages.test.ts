@@ -84,7 +84,7 @@ test("clearing the filter at a cut-off post shows the tracks that the filter hid
   assert.equal(await view.getText("#detail-name"), "LATER");
 });
 
-test("after an outage a saved track replaces a newer contact, and a refused entry can be dropped", async () => {
+test("after an outage a contact stays until a later report is saved, and a refused entry can be dropped", async () => {
   const view = await fixture.openConsole("merlin", "track=kestrel/vessel&search=kestrel/v");
   await fixture.cluster.cutOffPosts("merlin");
   await fixture.saveTracks({
@@ -98,8 +98,11 @@ test("after an outage a saved track replaces a newer contact, and a refused entr
   ]);
   await view.waitForText("#detail-type", /^Neutral/);
   await fixture.cluster.applyFault("heal");
-  await view.waitForText("#detail-type", /^Hostile/);
   await fixture.cluster.waitUntilHealthy();
+  await view.waitForText("#detail-notes", /not saved.*Saved position: /);
+  await fixture.saveTracks({ track_id: "kestrel/vessel", affiliation: "hostile" });
+  await view.waitForText("#detail-type", /^Hostile/);
+  await view.page.locator('#details[data-kind=""]').waitFor();
   // The saved track changes the order, and a row's element then shows another track.
   await view.waitForListedIds(["kestrel/vessel", "kestrel/voice"]);
   await view.page.click('[data-track-id="kestrel/voice"]');

@@ -119,6 +119,14 @@ test("the ownership log groups a takeover, keeps it after the handback and ignor
   ]);
 });
 
+test("a recovery that the post may have learned of at its start is not dated then", () => {
+  const log = new ClusterLog("officer");
+  log.addStatus(createStatus({ shards: [{ ...SHARD, reason: "disk_recovery" }] }));
+  assert.deepEqual(log.state.events.map(describeEvent), [
+    ["Disk recovery by Kestrel", "00:00:00Z or earlier · 1,000 tracks"],
+  ]);
+});
+
 test("a lost post is named with its successor until it is acknowledged, also after a reload", () => {
   new ClusterLog("officer").addStatus(createStatus({ shards: [SHARD] }));
   const status = createStatus({

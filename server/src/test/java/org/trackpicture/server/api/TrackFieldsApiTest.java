@@ -7,16 +7,21 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.facts.Amendments;
 import org.trackpicture.core.facts.Drop;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.facts.TrackVersions;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Origin;
@@ -75,6 +80,26 @@ class TrackFieldsApiTest extends ApiFixture {
     assertThat(track.get("claims"))
         .hasToString(
             "[{\"source\":\"observer\",\"affiliation\":\"friend\"},{\"source\":\"radar\",\"affiliation\":\"hostile\"}]");
+  }
+
+  @Test
+  void claimsKeepAFederatesOppositeAmendment() throws Exception {
+    TrackState amended =
+        FakePost.joinRequests(
+            null,
+            createReport("radar", Description.NONE, 0),
+            new Request.Amendment("a", 0, DROP.origin(), true, Affiliation.FRIEND, false, null));
+    Decisions opposite =
+        new Decisions(Affiliation.HOSTILE, DROP.origin(), null, Origin.NONE, Origin.NONE);
+    TrackFacts facts =
+        TrackFacts.deriveFacts(amended, FakePost.SETTINGS)
+            .joinFacts(
+                TrackFacts.NONE.withAmendments(
+                    List.of(new Amendments(new Scope("bravo", ""), opposite))));
+    publishVersion(
+        Objects.requireNonNull(TrackVersions.createState("a", facts, FakePost.SETTINGS)), 1);
+    assertThat(sendGet("/v1/tracks/a").getJson().get("claims"))
+        .hasToString("[{\"source\":\"federate:bravo\",\"affiliation\":\"hostile\"}]");
   }
 
   @Test
