@@ -349,11 +349,7 @@ export class ConsoleApplication {
     };
     const postCondition = getPostCondition(inputs);
     this.banners.showConditions(getConditions(inputs), timeMillis, scene.health.phase === "live");
-    const wasCutOff = clusterLog.wasCutOff(
-      session.status,
-      scene.playback?.timeMillis ?? timeMillis,
-    );
-    this.playback.showState(scene.playback, capitalizeText(session.status.post), wasCutOff);
+    this.playback.showState(scene.playback, capitalizeText(session.status.post));
     getElement("playback-toggle", HTMLButtonElement).disabled = this.manualTrackForm.isOpen;
     this.statusBar.showScene(scene, session, getMapCondition(inputs) ?? postCondition, timeMillis);
     if (showsCluster)

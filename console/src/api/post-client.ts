@@ -35,6 +35,11 @@ export function isUnauthorized(error: unknown): error is HttpError {
   return error instanceof HttpError && error.statusCode === 401;
 }
 
+async function readTracks(response: Response): Promise<RecordedTrack[]> {
+  const lines = (await response.text()).split("\n").filter(Boolean);
+  return lines.map((line) => JSON.parse(line) as RecordedTrack);
+}
+
 /** The HTTP API of one post. */
 export class PostClient {
   constructor(
@@ -69,7 +74,9 @@ export class PostClient {
   }
 
   getAlertTracks(): Promise<SavedTrack[]> {
-    return this.requestTracks("/v1/tracks", { id_prefix: UNUSED_ID_PREFIX, allow_stale: "true" });
+    return this.startRead("/v1/tracks", { id_prefix: UNUSED_ID_PREFIX, allow_stale: "true" }).then(
+      readTracks,
+    );
   }
 
   async getAlertContacts(): Promise<LocalContact[]> {
@@ -78,13 +85,20 @@ export class PostClient {
   }
 
   /** Rejects with status 404 if the post has no record of that time. */
-  getTracksAt(timeMillis: number, filter: Record<string, string>): Promise<RecordedTrack[]> {
-    return this.requestTracks("/v1/tracks", { ...filter, at: String(timeMillis) });
+  async getPictureAt(
+    timeMillis: number,
+    filter: Record<string, string>,
+  ): Promise<{ tracks: RecordedTrack[]; wasCutOff: boolean }> {
+    const response = await this.startRead("/v1/tracks", { ...filter, at: String(timeMillis) });
+    return {
+      tracks: await readTracks(response),
+      wasCutOff: response.headers.has("Trackpicture-Cut-Off"),
+    };
   }
 
   getVersions(trackId: string, since: number, until?: number): Promise<RecordedTrack[]> {
     const period = { since: String(since), until: String(until ?? "") };
-    return this.requestTracks(`/v1/history/${encodeURIComponent(trackId)}`, period);
+    return this.startRead(`/v1/history/${encodeURIComponent(trackId)}`, period).then(readTracks);
   }
 
   getDuplicates(): Promise<DuplicateList> {
@@ -143,16 +157,11 @@ export class PostClient {
     );
   }
 
-  private async requestTracks(
-    path: string,
-    query: Record<string, string>,
-  ): Promise<RecordedTrack[]> {
-    const response = await this.sendRequest(`${path}?${new URLSearchParams(query).toString()}`, {
+  private startRead(path: string, query: Record<string, string>): Promise<Response> {
+    return this.sendRequest(`${path}?${new URLSearchParams(query).toString()}`, {
       headers: { Authorization: `Bearer ${this.token}` },
       signal: AbortSignal.timeout(HISTORY_TIMEOUT_MILLIS),
     });
-    const lines = (await response.text()).split("\n").filter(Boolean);
-    return lines.map((line) => JSON.parse(line) as RecordedTrack);
   }
 
   private async requestIfFound<T>(method: string, path: string): Promise<T | null> {

@@ -184,6 +184,8 @@ export interface PlaybackState {
   timeMillis: number;
   phase: "loading" | "shown" | "unrecorded" | "failed";
   detail: string;
+  /** Whether the post was cut off at that time. */
+  wasCutOff?: boolean;
 }
 
 export interface Scene {

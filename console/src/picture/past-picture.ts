@@ -55,8 +55,9 @@ export class PastPicture {
     this.isLoading = true;
     let tracks: RecordedTrack[] = [];
     try {
-      tracks = await new PostClient(url, token).getTracksAt(timeMillis, filter);
-      this.state = { timeMillis, phase: "shown", detail: "" };
+      const answer = await new PostClient(url, token).getPictureAt(timeMillis, filter);
+      tracks = answer.tracks;
+      this.state = { timeMillis, phase: "shown", detail: "", wasCutOff: answer.wasCutOff };
     } catch (error) {
       const isGap = error instanceof HttpError && error.statusCode === 404;
       const detail = error instanceof Error ? error.message : String(error);

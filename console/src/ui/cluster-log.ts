@@ -72,16 +72,6 @@ export class ClusterLog {
     this.storedState.writeValue(state);
   }
 
-  /** Whether this console knows that the post of `status` had no quorum at `timeMillis`. */
-  wasCutOff(status: PostStatus, timeMillis: number): boolean {
-    if (timeMillis >= status.state_since) return status.state !== "connected";
-    const event = this.state.events.find(
-      (other) =>
-        other.type !== "ownership" && other.post === status.post && other.timeMillis <= timeMillis,
-    );
-    return event?.type === "cut_off" || event?.type === "lost";
-  }
-
   setLostPostsAcknowledged(isAcknowledged: boolean): void {
     for (const post of this.state.lostPosts) post.isAcknowledged = isAcknowledged;
     this.storedState.writeValue(this.state);

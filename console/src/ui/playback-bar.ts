@@ -61,8 +61,8 @@ export class PlaybackBar {
     this.updateRange();
   }
 
-  /** `state` is undefined for a live scene. `wasCutOff` concerns the post at the time of `state`. */
-  showState(state: PlaybackState | undefined, postName: string, wasCutOff: boolean): void {
+  /** `state` is undefined for a live scene. */
+  showState(state: PlaybackState | undefined, postName: string): void {
     this.showsPast = state !== undefined;
     document.body.classList.toggle("playback", this.isActive);
     getElement("playback", HTMLElement).hidden = !this.isActive;
@@ -73,14 +73,16 @@ export class PlaybackBar {
     const age = formatDuration(this.getClusterMillis() - state.timeMillis);
     setTextById("playback-time", `${date} ${formatTime(state.timeMillis)} · ${age} ago`);
     const notes: Record<PlaybackState["phase"], string> = {
-      shown: wasCutOff
+      shown: state.wasCutOff
         ? `${postName} was cut off: positions can be old, and its unsaved contacts and alerts are not recorded.`
         : "Unsaved contacts and alerts are not recorded.",
       loading: "Loading…",
       unrecorded: `${postName} has no record of this time.`,
       failed: `The picture did not load (${state.detail}). Trying again.`,
     };
-    setTextById("playback-note", notes[state.phase]);
+    // Each frame of a running playback loads, and must not hide what qualifies the shown one.
+    const phase = state.phase === "loading" && state.wasCutOff ? "shown" : state.phase;
+    setTextById("playback-note", notes[phase]);
     if (this.isPlaying && state.phase !== "loading" && state.timeMillis === this.timeMillis)
       this.advanceTime(state.timeMillis);
   }

@@ -24,6 +24,7 @@ test("a playback shows the past, permits no action, and announces a new emergenc
   await view.startPlayback(pastMillis);
   await view.waitForText("#detail-name", /^BEFORE$/);
   await view.waitForListedIds(["past:1"]);
+  await view.waitForText("#playback-note", /^Unsaved contacts and alerts are not recorded/);
   assert.equal(await view.getText("#post-state"), "Playback");
   assert.match(await view.page.title(), /^Playback/);
   assert.match(await view.getText("#detail-position"), /^52\.0000/);

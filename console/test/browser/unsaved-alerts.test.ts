@@ -70,8 +70,8 @@ test("an emergency that is sent once outlasts a kill of its cut-off post, and is
     () => cluster.getClient("osprey").findTrack(uid),
     (track) => track?.alerts?.[0].kind === "emergency",
   );
-  await view.startPlayback(cutOffMillis);
-  await view.waitForText("#playback-note", /^Merlin was cut off/);
+  const laterView = await fixture.openConsole("merlin", `at=${cutOffMillis}`);
+  await laterView.waitForText("#playback-note", /^Merlin was cut off/);
   await cancelEmergency(view, uid);
 });
 

@@ -60,6 +60,7 @@ final class HistoryEndpoints {
 
   private static final String PATH = "/v1/history";
   private static final String GAPS_HEADER = "Trackpicture-History-Gaps";
+  private static final String CUT_OFF_HEADER = "Trackpicture-Cut-Off";
   private static final long MAX_TIME_MILLIS = Long.MAX_VALUE;
   private static final int MAX_GAP_COUNT = 100;
   private static final List<String> PARAMETER_NAMES =
@@ -129,6 +130,9 @@ final class HistoryEndpoints {
     }
     // These headers describe the present.
     PictureEndpoints.STATE_HEADERS.forEach(exchange.getResponseHeaders()::remove);
+    if (archive.getOutages().containsTime(Math.min(atMillis, nowMillis))) {
+      exchange.getResponseHeaders().set(CUT_OFF_HEADER, true);
+    }
     runReader(
         exchange,
         ReadKind.PICTURE,

@@ -43,6 +43,7 @@ public final class TrackArchive implements AutoCloseable {
   private final Precision precision;
   private final SegmentStore store;
   private final RecordingQueue queue = new RecordingQueue();
+  private final OutageLog outages = new OutageLog();
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("track-archive", true, ThreadPriorities.HISTORY));
@@ -66,6 +67,10 @@ public final class TrackArchive implements AutoCloseable {
 
   public PictureRecorder getRecorder() {
     return queue;
+  }
+
+  public OutageLog getOutages() {
+    return outages;
   }
 
   public boolean isRecording() {

@@ -37,6 +37,7 @@ import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Role;
 import org.trackpicture.server.api.ApiServer;
 import org.trackpicture.server.api.ApiSettings;
+import org.trackpicture.server.archive.OutageLog;
 import org.trackpicture.server.archive.TrackArchive;
 import org.trackpicture.server.config.ClusterFile;
 import org.trackpicture.server.config.ErrorMessages;
@@ -158,6 +159,12 @@ public final class PostServer implements AutoCloseable {
       SpareHeap spareHeap =
           new SpareHeap(Runtime.getRuntime().maxMemory(), () -> post.getStatus().freeTrackCount());
       registerComponent(contacts.openFile(config.dataDirectory()));
+      registerComponent(archive.getOutages().openFile(config.dataDirectory()));
+      registerComponent(
+          new PeriodicTask(
+              "outages",
+              OutageLog.SAMPLE_INTERVAL_MILLIS,
+              () -> archive.getOutages().addStatus(post.getStatus())));
       DuplicateMonitor duplicates =
           new DuplicateMonitor(
               settings.precision(), config.cluster().autoMerge(), post, fanOut, spareHeap);
