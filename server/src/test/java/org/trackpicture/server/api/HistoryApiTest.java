@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.post.SpareHeap;
 
@@ -103,10 +104,7 @@ class HistoryApiTest extends ApiFixture {
 
   @Test
   void stalledExportsDelayNoTrailOrPlayback() throws Exception {
-    advanceTime(1_000);
-    for (int index = 0; index < 60_000; index++) {
-      post.fanOut.onTrack(FakePost.createTrack("t" + index, 1, index, false));
-    }
+    recordLargePicture();
     List<Socket> sockets = new ArrayList<>();
     try {
       for (int count = 0; count < 4; count++) {
@@ -146,10 +144,7 @@ class HistoryApiTest extends ApiFixture {
 
   @Test
   void stalledReadsOfPicturesAndExportsDelayNoFurtherOne() throws Exception {
-    advanceTime(1_000);
-    for (int index = 0; index < 60_000; index++) {
-      post.fanOut.onTrack(FakePost.createTrack("t" + index, 1, index, false));
-    }
+    recordLargePicture();
     List<Socket> sockets = new ArrayList<>();
     try {
       for (String target : List.of("/v1/tracks?at=" + post.nowMillis + "&", "/v1/history?")) {
@@ -230,5 +225,20 @@ class HistoryApiTest extends ApiFixture {
     post.fanOut.findTrack("", false).join();
     post.advanceTime(durationMillis);
     post.fanOut.findTrack("", false).join();
+  }
+
+  /** A read waits only a second for the writer, which can need longer for this burst. */
+  private void recordLargePicture() throws InterruptedException {
+    advanceTime(1_000);
+    for (int index = 0; index < 60_000; index++) {
+      post.fanOut.onTrack(FakePost.createTrack("t" + index, 1, index, false));
+    }
+    post.fanOut.awaitCycle().join();
+    FakePost.waitUntil(
+        () -> {
+          List<TrackState> tracks = new ArrayList<>();
+          archive.createReader(post.nowMillis).readPicture(post.nowMillis, tracks::add);
+          return tracks.size() == 60_000;
+        });
   }
 }
