@@ -15,6 +15,7 @@ import java.lang.reflect.ParameterizedType;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +25,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.facts.LegacyRules;
+import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.ShownAlert;
+import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.OneOf;
+import org.trackpicture.core.wire.PackedCodec;
 
 /**
  * The codecs take a field's number from its component's position, and a constant's from its
@@ -39,6 +47,16 @@ class RecordFormatTest {
   private static final Set<String> PACKED_CODECS = Set.of("PackedCodec", "RecordCoder");
   private static final Set<String> TAGGED_CODECS =
       Set.of("RecordCodec", "Messenger", "MessageTable", "Message");
+
+  /**
+   * Maps the end of a packed record to its released form. {@link LegacyRules} leaves each appended
+   * component at its default, which takes no byte, until the cluster version is raised.
+   */
+  private static final Map<String, String> GATED_ENDINGS =
+      Map.of(
+          "primaryPosition; @Nullable Position aliasPosition;", "primaryPosition;",
+          "shownKinds; List<ShownAlert> shownAlerts;", "shownAlerts;",
+          "exclusiveSource; @Nullable List<ShownAlert> shownAlerts;", "exclusiveSource;");
 
   private final Map<String, String> formatsByName = new TreeMap<>();
 
@@ -56,9 +74,24 @@ class RecordFormatTest {
     assertThat(Files.readAllLines(RELEASED_FILE, UTF_8))
         .isNotEmpty()
         .filteredOn(
-            released -> currentLines.stream().noneMatch(line -> isCompatible(released, line)))
+            released ->
+                currentLines.stream()
+                    .noneMatch(line -> isCompatible(released, removeGatedEnding(line))))
         .as("released formats that have changed")
         .isEmpty();
+  }
+
+  /** The expected bytes were written by release 0.4.0. */
+  @Test
+  void requestsOfClusterVersion7HaveTheReleasedBytes() {
+    List<ShownAlert> alerts = List.of(new ShownAlert(AlertKind.EMERGENCY, "radar", 500));
+    Request drop = new Request.Drop("a", 7, new Origin("kim", 1_000), 0, Set.of(), alerts);
+    Request withdrawal = new Request.Withdrawal("a", "kim", 1_000, false).withShownAlerts(alerts);
+
+    assertThat(Stream.of(drop, withdrawal).map(LegacyRules::convertRequest))
+        .map(request -> ByteWriter.encode(writer -> PackedCodec.write((Record) request, writer)))
+        .map(HexFormat.of()::formatHex)
+        .containsExactly("170161070301036b696dd40f0100", "070161036b696dd40f");
   }
 
   @ParameterizedTest
@@ -71,6 +104,14 @@ class RecordFormatTest {
   })
   void permitsOnlyAppendingToTaggedFormat(String released, String current, boolean expected) {
     assertThat(isCompatible(released, current)).isEqualTo(expected);
+  }
+
+  private static String removeGatedEnding(String line) {
+    return GATED_ENDINGS.entrySet().stream()
+        .filter(ending -> line.endsWith(ending.getKey()))
+        .map(ending -> line.replace(ending.getKey(), ending.getValue()))
+        .findAny()
+        .orElse(line);
   }
 
   private static boolean isCompatible(String released, String current) {
