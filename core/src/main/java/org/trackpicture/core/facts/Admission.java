@@ -29,6 +29,7 @@ final class Admission {
   final PositionRules positionRules;
   final Echoes echoes;
   final IdPositions idPositions;
+  final ClockLeads clockLeads;
   private final Removals removals;
   private final PendingBatch batch;
   private final ClusterSettings settings;
@@ -41,7 +42,8 @@ final class Admission {
     positionRules = new PositionRules(settings, batch, history);
     echoes = new Echoes(precision, history);
     idPositions = new IdPositions(settings);
-    removals = new Removals(settings);
+    clockLeads = new ClockLeads(precision);
+    removals = new Removals(settings, clockLeads);
     this.batch = batch;
   }
 

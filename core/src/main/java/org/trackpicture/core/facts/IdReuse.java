@@ -78,7 +78,8 @@ final class IdReuse {
     // on.
     TrackFacts facts =
         MergedFacts.findPrimaryId(held) != null
-            ? releaseId(expireAlerts(held, "", Long.MAX_VALUE), "").withAmendments(List.of())
+            ? releaseId(expireAlerts(held, "", Long.MAX_VALUE), "")
+                .withAmendments(SharedDecisions.copyToAliases(held).amendments())
             : releaseId(
                 removeAlerts(held, "", heirId, new Origin(declarer, maxReceivedMillis)), "");
     for (MergeState merge : MergeRules.getOwnMerges(held).toList()) {
@@ -106,6 +107,25 @@ final class IdReuse {
     return releaseId(removeAlerts(held, aliasId, ended.primaryId(), ended.origin()), aliasId);
   }
 
+  /**
+   * Ends the merges that a reused alias has fetched with the facts of its earlier object. Its
+   * former primary has not done so if it had ended the alias's merge for a reason of its own.
+   */
+  static TrackFacts endEarlierMerges(TrackFacts fetched, TrackFacts held) {
+    long reusedAtMillis =
+        MergeRules.getOwnMerges(held)
+            .filter(merge -> merge.phase() == Phase.SEPARATING && !merge.isSeparatedByOperator())
+            .mapToLong(merge -> merge.origin().decidedAtMillis())
+            .reduce(getEndedAtMillis(held, ""), Math::max);
+    return MergeEndings.advanceMerges(
+        fetched,
+        Phase.SEPARATING,
+        merge ->
+            merge.primaryId().isEmpty()
+                && merge.startedAtMillis() <= reusedAtMillis
+                && MergedFacts.isSeparating(held));
+  }
+
   /** Only the other ids keep the amendments. */
   private static TrackFacts releaseId(TrackFacts facts, String trackId) {
     TrackFacts released = MergeEndings.releaseId(facts, trackId);
@@ -122,7 +142,7 @@ final class IdReuse {
   private static TrackFacts removeAlerts(
       TrackFacts facts, String trackId, @Nullable String heirId, Origin reuse) {
     TrackFacts removed = expireAlerts(facts, trackId, reuse.decidedAtMillis());
-    if (!reuse.operator().isEmpty()) {
+    if (reuse.operator().equals(CLIENT)) {
       return removed;
     }
     if (heirId == null) {

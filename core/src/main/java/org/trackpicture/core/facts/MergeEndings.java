@@ -59,8 +59,7 @@ final class MergeEndings {
     return advanceMerges(complete, Phase.SEPARATING, filter);
   }
 
-  private static TrackFacts advanceMerges(
-      TrackFacts facts, Phase phase, Predicate<MergeState> filter) {
+  static TrackFacts advanceMerges(TrackFacts facts, Phase phase, Predicate<MergeState> filter) {
     return facts.withMerges(
         facts.merges().stream()
             .map(
@@ -90,6 +89,15 @@ final class MergeEndings {
       }
     }
     return expired;
+  }
+
+  static boolean hasIdleAlias(TrackFacts facts, long minActiveMillis) {
+    return facts.merges().stream()
+        .anyMatch(
+            merge ->
+                !merge.aliasId().isEmpty()
+                    && merge.holdsFacts()
+                    && isIdle(facts, merge, minActiveMillis));
   }
 
   private static long getLifetimeMillis(

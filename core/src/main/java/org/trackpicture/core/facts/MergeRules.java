@@ -71,7 +71,13 @@ final class MergeRules {
           ? null
           : createRefusal("track_id " + held.id() + " is not an alias");
     }
-    if (awaitsAliases(facts)) {
+    // A new merge with the same primary would replace the separation, which must fetch the facts.
+    if (awaitsAliases(facts)
+        || getOwnMerges(facts)
+            .anyMatch(
+                merge ->
+                    merge.phase() == Phase.SEPARATING
+                        && merge.primaryId().equals(request.otherId()))) {
       return refuseWhileSeparating(held);
     }
     MergeState active = MergedFacts.findActiveMerge(facts);
@@ -138,16 +144,18 @@ final class MergeRules {
     MergeState copy = MergedFacts.findCopy(facts, merge);
     if (redirection != null
         || !merge.isActive()
-        || (copy != null && copy.startedAtMillis() >= merge.startedAtMillis())) {
+        || (copy != null && (copy.isActive() || copy.startedAtMillis() >= merge.startedAtMillis()))) {
       return redirection;
-    }
-    // The former primary can have accepted the alias, and returns that merge with the other facts.
-    if (merge.phase() == Phase.MERGED && MergedFacts.isSeparating(facts)) {
-      return refuseWhileSeparating(held);
     }
     long decidedAtMillis =
         merge.isAutomatic() ? merge.startedAtMillis() : merge.origin().decidedAtMillis();
-    if (decidedAtMillis <= IdReuse.getEndedAtMillis(facts, parentId)
+    boolean concernsEarlierObject = decidedAtMillis <= IdReuse.getEndedAtMillis(facts, parentId);
+    // The former primary can have accepted the alias, and returns that merge with the other facts.
+    if ((concernsEarlierObject || merge.phase() == Phase.MERGED)
+        && MergedFacts.isSeparating(facts)) {
+      return refuseWhileSeparating(held);
+    }
+    if (concernsEarlierObject
         || (merge.phase() == Phase.MERGED
             && merge.startedAtMillis() < held.attributes().revivedAtMillis())) {
       return createRefusal("track_id " + held.id() + " has named another object since the merge");

@@ -97,15 +97,8 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
 
   private TrackFacts joinAtAlias(
       Request.MergeStep step, TrackState held, TrackFacts heldFacts, long nowMillis) {
-    // A primary that returns nothing no longer exists, which it would with a lasting alert.
-    boolean endsMerge =
-        step.merge().primaryId().equals(MergedFacts.findPrimaryId(heldFacts))
-            && !step.merge().holdsFacts();
-    TrackFacts facts =
-        endsMerge && step.facts().equals(TrackFacts.NONE)
-            ? heldFacts.expireAlerts(Long.MAX_VALUE)
-            : heldFacts;
-    if (endsMerge) {
+    TrackFacts facts = heldFacts;
+    if (step.merge().primaryId().equals(MergedFacts.findPrimaryId(heldFacts)) && !step.merge().holdsFacts()) {
       // The origin outranks each merge that was decided about the former merged track.
       MergeState merge = step.merge();
       facts =
@@ -129,6 +122,7 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
                     settings));
     TrackFacts joined =
         facts.joinFacts(step.getAllFacts().withPosition(isOfObject ? returned : null));
+    joined = IdReuse.endEarlierMerges(joined, heldFacts);
     if (!step.merge().isActive()) {
       joined = RestoredMerges.repeatTransfer(heldFacts, joined);
     }
@@ -140,6 +134,20 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
         : joined;
   }
 
+  /**
+   * The new object's second report can reach the primary before the step that tells of the reuse.
+   */
+  private static boolean wasContradictedByReuse(
+      MergeState copy, MergeState ended, TrackState held, TrackFacts facts) {
+    return copy.phase() == MergeState.Phase.SEPARATING
+        && ended.phase() == MergeState.Phase.SEPARATING
+        && copy.startedAtMillis() == ended.startedAtMillis()
+        && copy.isAutomatic()
+        && !ended.isSeparatedByOperator()
+        && !held.dropped()
+        && IdReuse.getEndedAtMillis(facts, copy.primaryId()) < copy.startedAtMillis();
+  }
+
   private TrackFacts joinAtPrimary(
       Request.MergeStep step, TrackState held, TrackFacts heldFacts, long nowMillis) {
     MergeState merge = step.merge();
@@ -148,8 +156,13 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
     if (copy != null && copy.isActive() && !merge.isActive()) {
       facts =
           merge.isSeparatedByOperator()
+                  || (!merge.holdsFacts() && merge.startedAtMillis() == copy.startedAtMillis())
               ? MergeEndings.separateObjects(facts, copy)
               : IdReuse.reuseAliasId(facts, merge);
+    } else if (copy != null && wasContradictedByReuse(copy, merge, held, heldFacts)) {
+      facts =
+          IdReuse.reuseAliasId(
+              MergedFacts.replaceMerge(facts, copy.withPhase(MergeState.Phase.MERGED)), merge);
     } else if (copy != null && copy.startedAtMillis() != merge.startedAtMillis()) {
       // The decisions since the earlier merge still concern the alias.
       facts = SharedDecisions.copyToAliases(facts);

@@ -22,6 +22,11 @@ public final class MergedFacts {
     return findMerge(facts, merge::hasIdsOf);
   }
 
+  static TrackFacts replaceMerge(TrackFacts facts, MergeState merge) {
+    return facts.withMerges(
+        facts.merges().stream().map(held -> held.hasIdsOf(merge) ? merge : held).toList());
+  }
+
   /** Returns the active merge of the track's own id. */
   public static @Nullable MergeState findActiveMerge(TrackFacts facts) {
     return findMerge(facts, merge -> merge.aliasId().isEmpty() && merge.isActive());

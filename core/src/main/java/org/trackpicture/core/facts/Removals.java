@@ -8,7 +8,7 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 
 /** The part of admission that decides what a drop or a withdrawal covers. */
-record Removals(ClusterSettings settings) {
+record Removals(ClusterSettings settings, ClockLeads clockLeads) {
 
   /** Returns the facts that {@code request} adds, which has {@code stated} them, or null. */
   @Nullable TrackFacts admitRemoval(
@@ -37,12 +37,7 @@ record Removals(ClusterSettings settings) {
     // What an operator has seen is fixed with the first attempt.
     TrackFacts removal =
         !isRepeated
-            ? extendRemoval(
-                stated,
-                timeMillis,
-                request instanceof Request.Withdrawal ? source : "",
-                trackId,
-                heldFacts)
+            ? extendRemoval(request, stated, timeMillis, heldFacts)
             : event != null ? stated.selectEvents(event::equals) : stated;
     removal = SharedDecisions.shareRequest(removal, trackId, heldFacts);
     boolean reversesAmendment =
@@ -64,19 +59,27 @@ record Removals(ClusterSettings settings) {
 
   /**
    * A drop or a stale mark also covers the reports that another clock dates up to 5 s after it,
-   * except those of an id that was merged with {@code trackId} later.
+   * except those of an id that was merged later, and those that are known to have arrived after it.
    */
   private TrackFacts extendRemoval(
-      TrackFacts stated, long timeMillis, String source, String trackId, TrackFacts heldFacts) {
+      Request request, TrackFacts stated, long timeMillis, TrackFacts heldFacts) {
+    String trackId = Scope.getAliasId(MergeRules.getSource(request));
+    String source = request instanceof Request.Withdrawal withdrawal ? withdrawal.source() : "";
     long ownReportMillis =
         Math.max(
             heldFacts.getLastReportMillis(TrackFacts.MANUAL_ENTRY),
             source.isEmpty() ? 0 : heldFacts.getLastReportMillis(source));
-    long reportMillis =
+    TrackFacts covered =
         MergedFacts.selectFacts(
-                heldFacts,
-                id -> MergeTree.getConnectedAtMillis(heldFacts, trackId, id) <= timeMillis)
-            .getLastReportMillis();
+            heldFacts, id -> MergeTree.getConnectedAtMillis(heldFacts, trackId, id) <= timeMillis);
+    long reportMillis = covered.getLastReportMillis();
+    long maxDecidedMillis =
+        request instanceof Request.Withdrawal withdrawal
+            ? Math.max(timeMillis, withdrawal.receipt().timeMillis())
+            : timeMillis + ((Request.Drop) request).uncertaintyMillis();
+    if (covered.sources().stream().anyMatch(reporter -> clockLeads.isReportedAfter(reporter, maxDecidedMillis))) {
+      return stated;
+    }
     Precision precision = settings.precision();
     if (ownReportMillis > timeMillis
         || reportMillis <= timeMillis

@@ -84,6 +84,7 @@ public final class Sequencer {
 
   /** Returns the result that holds once the log is saved, with a {@code savedAtMillis} of 0. */
   public Result sequenceRequest(Request request, long clusterTimeMillis) {
+    admission.clockLeads.addRequest(request, clusterTimeMillis);
     TrackState held = log.getTrack(request.trackId());
     if (held != null && settings.isPrematureExpiry(held, clusterTimeMillis)) {
       versions.reverseExpiry(held, clusterTimeMillis);
@@ -204,13 +205,20 @@ public final class Sequencer {
     Result result = joinRequest(request, held, verdict, nowMillis);
     if (!(result instanceof Result.Saved saved)) {
       TrackState state = log.getTrack(request.trackId());
-      return result instanceof Result.Superseded && state != null && isInForce(request, state)
+      return result instanceof Result.Superseded
+              && state != null
+              && isInForce(request, state)
           ? state.toSaved()
           : result;
     }
     TrackState state = Objects.requireNonNull(log.getTrack(request.trackId()));
     boolean isMoved =
         report != null && verdict.position() != null && state.hasPositionOf(report, precision);
+    // A request that precedes a removal can end an alert, and so make a tombstone.
+    if ((request instanceof Request.Report || request instanceof Request.ManualEntry)
+        && state.dropped()) {
+      return state.toSuperseded();
+    }
     if (!isMoved || !(request instanceof Request.Report) || report == null || report.isAlert()) {
       batch.addEffect(request, saved.version());
     }
@@ -220,11 +228,6 @@ public final class Sequencer {
         && FederatedFacts.hasFederate(state.attributes().facts().explicitFacts())
         && state.dropped() == held.dropped()
         && state.attributes().view().equals(held.attributes().view())) {
-      return state.toSuperseded();
-    }
-    // A request that precedes a removal can end an alert, and so make a tombstone.
-    if ((request instanceof Request.Report || request instanceof Request.ManualEntry)
-        && state.dropped()) {
       return state.toSuperseded();
     }
     return report == null || AccuracyRounding.canRoundTo(report, state.observation(), precision)

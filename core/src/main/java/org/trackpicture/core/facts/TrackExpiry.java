@@ -95,10 +95,15 @@ final class TrackExpiry {
         || !holdsAliasFacts(track)) {
       return false;
     }
-    TrackFacts facts =
-        versions.admission.idPositions.peekPositions(track.id(), batch.getFacts(track));
-    return (track.isExpired() && hasAliases(track))
-        || !MergeEndings.expireMerges(track, facts, timeMillis, settings).equals(facts);
+    if (track.isExpired() && hasAliases(track)) {
+      return true;
+    }
+    TrackFacts logged = batch.getFacts(track);
+    if (!MergeEndings.hasIdleAlias(logged, timeMillis - settings.expiryMillis())) {
+      return false;
+    }
+    TrackFacts facts = versions.admission.idPositions.peekPositions(track.id(), logged);
+    return !MergeEndings.expireMerges(track, facts, timeMillis, settings).equals(facts);
   }
 
   private boolean isDue(TrackState state, long clusterTimeMillis, ExpiryTime expiryTime) {

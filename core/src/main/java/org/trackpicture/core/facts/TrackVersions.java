@@ -1,5 +1,6 @@
 package org.trackpicture.core.facts;
 
+import org.trackpicture.core.track.AlertKind;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +61,12 @@ public final class TrackVersions {
             && view.equals(before.view())
             && IdPositions.selectCarried(facts).merges().equals(before.getMerges())
             && carriesLiveAlerts(before.facts().explicitFacts(), facts)
+            && carriesNewestCancellations(before.facts().explicitFacts(), facts)
             && (position.enteredAtMillis() == 0
                 || position.enteredAtMillis() == before.lineage().enteredAtMillis())
-            && (view.isLive() || facts.getDroppedAtMillis(Scope.OWN) == before.getDroppedAtMillis())
+            // A drop of all reports takes effect once the track's alerts have ended.
+            && ((view.isLive() && FederatedFacts.isReported(facts))
+                || facts.getDroppedAtMillis(Scope.OWN) == before.getDroppedAtMillis())
             && (!isMoved || isDerivable(contents, facts, settings))
             // A gateway exports the carried facts, and a federate's can hide a change of the own.
             && (!FederatedFacts.hasFederate(facts)
@@ -123,17 +127,37 @@ public final class TrackVersions {
   }
 
   /**
-   * An operator's drop lists the alerts that a version carries, so each source's first one makes a
-   * version, even if it is not the newest of its kind.
+   * An operator's drop lists the alerts that a version carries, so each source's alert and its end
+   * make a version, even if a newer one of its kind hides them.
    */
   private static boolean carriesLiveAlerts(TrackFacts carried, TrackFacts facts) {
     if (facts.events().isEmpty()) {
       return true;
     }
     List<Event> carriedAlerts = new AlertOrder(carried).getLiveAlerts();
-    return new AlertOrder(facts)
-        .getLiveAlerts().stream()
-            .allMatch(alert -> carriedAlerts.stream().anyMatch(other -> standsFor(other, alert)));
+    List<Event> alerts = new AlertOrder(facts).getLiveAlerts();
+    return alerts.stream()
+            .allMatch(alert -> carriedAlerts.stream().anyMatch(other -> standsFor(other, alert)))
+        && carriedAlerts.stream()
+            .allMatch(other -> alerts.stream().anyMatch(alert -> alert.key().equals(other.key())));
+  }
+
+  /** One that ends nothing yet makes a version too, because its alert can still be on its way. */
+  private static boolean carriesNewestCancellations(TrackFacts carried, TrackFacts facts) {
+    for (Event event : facts.events()) {
+      if (event.key().type() == Event.Type.CANCELLATION
+          && !carried.containsEvent(event.key())
+          && facts.events().stream().noneMatch(other -> followsCancellation(other, event))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean followsCancellation(Event event, Event cancellation) {
+    AlertKind kind = cancellation.key().kind();
+    return Event.KEY_ORDER.compare(event, cancellation) > 0
+        && (kind == null || event.key().kind() == null || event.key().kind() == kind);
   }
 
   private static boolean standsFor(Event carried, Event alert) {

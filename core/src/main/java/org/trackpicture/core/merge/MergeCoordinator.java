@@ -50,7 +50,12 @@ public final class MergeCoordinator {
   private final Ingress ingress;
   private final IntPredicate isOwnShard;
   private final Interval refreshInterval = new Interval();
-  private final Set<Request> pendingRequests = new HashSet<>();
+
+  /** An alias has one step at a time, so that none is decided from an outdated phase. */
+  private final Set<String> pendingIds = new HashSet<>();
+
+  /** The pending ids that have changed meanwhile. */
+  private final Set<String> changedIds = new HashSet<>();
 
   /** The ids whose next automatic step waits for room among the pending requests, oldest first. */
   private final Set<String> waitingIds = new LinkedHashSet<>();
@@ -85,7 +90,7 @@ public final class MergeCoordinator {
     submitRequests(OPERATOR_CLIENT_ID, operatorSteps);
     List<Request> requests = new ArrayList<>();
     Iterator<String> waiting = waitingIds.iterator();
-    while (waiting.hasNext() && pendingRequests.size() < MAX_PENDING_COUNT) {
+    while (waiting.hasNext() && pendingIds.size() < MAX_PENDING_COUNT) {
       addNextRequest(findOwnTrack(waiting.next()), requests);
       waiting.remove();
     }
@@ -103,8 +108,13 @@ public final class MergeCoordinator {
 
   private void addNextRequest(@Nullable TrackState track, List<Request> requests) {
     Request request = track == null ? null : findNextRequest(track);
-    if (request != null && pendingRequests.add(request)) {
+    if (track == null || request == null) {
+      return;
+    }
+    if (pendingIds.add(track.id())) {
       requests.add(request);
+    } else {
+      changedIds.add(track.id());
     }
   }
 
@@ -117,20 +127,44 @@ public final class MergeCoordinator {
 
   /** A merge ends if its primary does not exist or does not accept the alias. */
   private void onResults(List<Request> requests, List<Result> results) {
-    requests.forEach(pendingRequests::remove);
     for (int position = 0; position < requests.size(); position++) {
-      if (requests.get(position) instanceof Request.MergeStep step
-          && !step.merge().aliasId().isEmpty()
-          && results.get(position) instanceof Result.Refused refused
+      Request request = requests.get(position);
+      if (!(request instanceof Request.MergeStep step) || step.merge().aliasId().isEmpty()) {
+        onStepDone(request.trackId());
+      } else if (results.get(position) instanceof Result.Refused refused
           && refused.reason() == RefusalReason.INVALID
           && refused.findRedirection() == null) {
         String aliasId = step.merge().aliasId();
-        MergeState ended =
-            step.merge().moveMerge(step.trackId(), aliasId).withPhase(Phase.SEPARATED);
-        ingress.submitRequests(
-            List.of(new Request.MergeStep(aliasId, ended, TrackFacts.NONE)), unused -> {});
+        MergeState merge = step.merge().moveMerge(step.trackId(), aliasId);
+        TrackFacts facts =
+            index.findTrack(step.trackId()) == null
+                ? expireAlerts(aliasId, merge)
+                : TrackFacts.NONE;
+        submitRequests(
+            OPERATOR_CLIENT_ID,
+            List.of(new Request.MergeStep(aliasId, merge.withPhase(Phase.SEPARATED), facts)));
+      } else {
+        onStepDone(step.merge().aliasId());
       }
     }
+  }
+
+  private void onStepDone(String aliasId) {
+    pendingIds.remove(aliasId);
+    if (changedIds.remove(aliasId)) {
+      index.markChanged(aliasId);
+    }
+  }
+
+  /**
+   * Returns what ends the alerts in the tombstone of an alias whose primary has expired, or has let
+   * the alias expire without returning its facts. A lasting alert would have prevented either.
+   */
+  private TrackFacts expireAlerts(String aliasId, MergeState merge) {
+    TrackState alias = index.findTrack(aliasId);
+    return alias == null || merge.phase() != Phase.MERGED
+        ? TrackFacts.NONE
+        : TrackFacts.NONE.withEvents(alias.attributes().getEvents()).expireAlerts(Long.MAX_VALUE);
   }
 
   private @Nullable Request findNextRequest(TrackState track) {
@@ -164,7 +198,7 @@ public final class MergeCoordinator {
         && copy != null
         && !copy.isActive()
         && (copy.startedAtMillis() == merge.startedAtMillis()
-            ? merge.phase() != Phase.SEPARATED
+            ? merge.phase() != Phase.SEPARATED && copy.includesMerge(merge)
             : isRestartedSeparation(copy, merge))) {
       // Such a primary first fetches the facts of its aliases from its own former primary.
       if (MergedFacts.isSeparating(primary.attributes().facts().explicitFacts())) {
@@ -173,7 +207,9 @@ public final class MergeCoordinator {
       return new Request.MergeStep(
           alias.id(),
           merge.withStart(copy.startedAtMillis(), Phase.SEPARATED),
-          MergedFacts.extractAliasFacts(primary, alias.id(), settings));
+          copy.phase() == Phase.SEPARATED
+              ? expireAlerts(alias.id(), merge)
+              : MergedFacts.extractAliasFacts(primary, alias.id(), settings));
     }
     if (copy == null ? merge.phase() != Phase.SEPARATED : !copy.includesMerge(merge)) {
       return MergedFacts.createTransfer(alias, merge, primaryId, settings);

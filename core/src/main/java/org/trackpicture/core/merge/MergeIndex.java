@@ -241,6 +241,10 @@ public final class MergeIndex implements PictureListener {
     return ids == null || ids.size() > MAX_TWIN_COUNT ? Set.of() : ids.headSet(trackId);
   }
 
+  void markChanged(String trackId) {
+    changedIds.add(trackId);
+  }
+
   /** Returns the ids whose merge can have advanced since the previous call. */
   Set<String> takeChangedIds() {
     if (changedIds.isEmpty()) {

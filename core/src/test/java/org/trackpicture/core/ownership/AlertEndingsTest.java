@@ -2,11 +2,13 @@ package org.trackpicture.core.ownership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.trackpicture.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.facts.LegacyRules;
@@ -35,6 +37,50 @@ class AlertEndingsTest extends SequencedTrack {
 
     assertThat(getAttributes().alerts()).extracting(Alert::source).containsExactly("beacon");
     assertThat(getAttributes().alerts()).extracting(Alert::detail).containsExactly(ALERT_DETAIL);
+  }
+
+  @Test
+  void removalThatIsStoredToTakeEffectLaterIsSaved() {
+    submitRequest(createReport(1));
+    Request cancellation = createCancellation(3, SENSOR);
+    assertThat(submitRequest(cancellation)).isInstanceOf(Result.Saved.class);
+    assertThat(submitRequest(cancellation)).as("repetition").isInstanceOf(Result.Superseded.class);
+    submitRequest(createAlert(20, SENSOR));
+
+    assertThat(submitRequest(createDrop(10)))
+        .as("drop of every report")
+        .isInstanceOf(Result.Saved.class);
+
+    submitRequest(createCancellation(30, SENSOR));
+    assertThat(getState().dropped()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropCoversALaterReportOnlyIfItsSensorsClockIsAhead(boolean isClockAhead) {
+    setClusterTime(0);
+    submitRequest(createReport(0));
+    setClusterTime(isClockAhead ? 9 : 13);
+    submitRequest(createReport(13));
+    setClusterTime(14);
+
+    submitRequest(createDrop(10));
+
+    assertThat(getState().dropped()).isEqualTo(isClockAhead);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "removal-covers-later-report", message = "is withdrawn")
+  void delayedWithdrawalLeavesALaterReport() {
+    setClusterTime(0);
+    submitRequest(createReport(0));
+    setClusterTime(13);
+    submitRequest(createReport(13));
+    setClusterTime(14);
+
+    submitRequest(new Receipt(Receipt.Channel.API, toMillis(14)).stampRequest(createWithdrawal(10, "other", false)));
+
+    assertThat(getAttributes().isWithdrawn()).as("is withdrawn").isFalse();
   }
 
   @Test

@@ -97,7 +97,7 @@ class LastingRemovalsTest extends SequencedTrack {
   @Test
   void cancellationThatOvertookItsAlertOutlastsATakeover() {
     submitRequest(createReport(10));
-    assertThat(submitRequest(createCancellation(9, SENSOR))).isInstanceOf(Result.Superseded.class);
+    assertThat(submitRequest(createCancellation(9, SENSOR))).isInstanceOf(Result.Saved.class);
     replaceOwner();
     assertThat(submitRequest(createAlert(2, "other"))).isInstanceOf(Result.Superseded.class);
     assertThat(submitRequest(createAlert(8, SENSOR))).isInstanceOf(Result.Superseded.class);

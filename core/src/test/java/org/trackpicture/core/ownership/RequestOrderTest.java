@@ -97,7 +97,10 @@ class RequestOrderTest extends SequencedTrack {
   void removalLeavesItsSourcesLaterAlertThatAnotherSourceHasAlsoRaised(boolean drops) {
     assertSaved(createAlert(0, SENSOR), createAlert(6, SENSOR), createAlert(6.5, "other"));
     assertSaved(createAlert(7, "third"));
-    assertSuperseded(createRemoval(3, SENSOR, drops), createRemoval(6.4, "other", drops));
+    List<Alert> alerts = getAttributes().alerts();
+    submitRequest(createRemoval(3, SENSOR, drops));
+    assertSaved(createRemoval(6.4, "other", drops));
+    assertThat(getAttributes().alerts()).isEqualTo(alerts);
     assertSaved(createRemoval(7.1, SENSOR, drops));
   }
 
@@ -214,7 +217,7 @@ class RequestOrderTest extends SequencedTrack {
   void secondDropDoesNotEndTheAlertOfATrackThatWasAmendedLater(boolean isByOperator) {
     assertSaved(createReport(1), createAlert(4.5, SENSOR), createReport(5.2));
     assertSaved(createAmendment(5.4, "BANDIT"));
-    assertSuperseded(new Request.Drop(ID, 9, createOrigin(2.3)));
+    assertSaved(new Request.Drop(ID, 9, createOrigin(2.3)));
     assertSuperseded(
         isByOperator ? createDrop(4.7) : receiveAt(4.7, createWithdrawal(4.7, "tak", true)));
     assertThat(hasAlert(getState())).isTrue();
@@ -670,7 +673,7 @@ class RequestOrderTest extends SequencedTrack {
     Request restoration = new Request.Restoration(getState());
     recoverFromReplica(common);
     assertSaved(createAlertWithoutFix(60));
-    assertSuperseded(createDrop(50), createWithdrawal(59, SENSOR, true));
+    assertSaved(createDrop(50), createWithdrawal(59, SENSOR, true));
     submitRequest(restoration);
     assertThat(hasAlert(getState())).isTrue();
   }

@@ -2,6 +2,7 @@ package org.trackpicture.core.ownership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.trackpicture.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -92,6 +93,18 @@ class SeveralSensorsTest {
 
     assertThat(track.getAttributes().source()).isEqualTo("lagging");
     assertThat(figures.maxAgeDeciseconds() * 100L).isLessThan(Domain.AIR.getStaleAfterMillis());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "source-change-steps-back", message = "backward steps")
+  void trackNeitherFreezesNorStepsBackWhenItsLeadingSourceStops() {
+    List<Sensor> sensors =
+        List.of(new Sensor("silent", 10, 0, 400, 15), new Sensor("lagging", 10, 5, -400, 15));
+
+    Figures figures = followObject(new SequencedTrack(), Domain.AIR, 20, sensors, new SplittableRandom(1), 1_000);
+
+    assertThat(figures.backwardStepCount()).as("backward steps").isZero();
+    assertThat(figures.maxAgeDeciseconds()).isLessThanOrEqualTo(30);
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -109,7 +110,26 @@ final class LaterRequestNeverReversed implements Invariant {
             || isReport(request))) {
       time = Math.min(time, answered.observation().time());
     }
-    if (!canBeLost && !history.canBeExpired(time) && isReversed(track, request, state)) {
+    // An amendment or a name outlasts the expiry time on a track that has never ended.
+    boolean hasStayedLive =
+        (request instanceof Request.Naming || request instanceof Request.Amendment)
+            && answered != null
+            && !answered.dropped()
+            && !state.dropped()
+            && answered.attributes().revivedAtMillis() == state.attributes().revivedAtMillis()
+            && Generations.getGeneration(answer.version())
+                == Generations.getGeneration(state.version());
+    // A later amendment supersedes a drop, and a recovery lets it outrank a saved one.
+    boolean isOutranked =
+        isDrop(request)
+            && track.amendmentMillis > getTimeMillis(request)
+            && !(answer.submission().result instanceof Result.Saved
+                && Generations.getGeneration(answer.version())
+                    == Generations.getGeneration(state.version()));
+    if (!canBeLost
+        && !isOutranked
+        && (hasStayedLive || !history.canBeExpired(time))
+        && isReversed(track, request, state)) {
       throw createViolation(state + " reverses " + answer.submission());
     }
   }
@@ -139,9 +159,6 @@ final class LaterRequestNeverReversed implements Invariant {
       return shown.label().isEmpty()
           ? !canBeDropped && shown.revivedAtMillis() <= timeMillis
           : track.timesByLabel.getOrDefault(shown.label(), 0L) < timeMillis;
-    }
-    if (isDrop(request) && track.amendmentMillis > timeMillis) {
-      return false;
     }
     boolean keepsEarlierAlert =
         (request instanceof Request.Drop || request instanceof Request.Withdrawal)

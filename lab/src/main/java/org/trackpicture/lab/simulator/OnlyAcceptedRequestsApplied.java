@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Eras;
-import org.trackpicture.core.facts.Drop;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -32,7 +31,6 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
   private final Map<String, Object> observationsByReportedLabel = new HashMap<>();
   private final Set<Effect> shownEffects = new HashSet<>();
   private final Set<Effect> shownClaims = new HashSet<>();
-  private final Set<String> alertedIds = new HashSet<>();
   private final Set<Effect> liveVersions = new HashSet<>();
   private final Map<Effect, Set<Long>> supersedingVersions = new HashMap<>();
   private final Map<Request, Long> savedVersionsByOperation = new HashMap<>();
@@ -85,18 +83,12 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
   public void onShown(SimulatedProcess process, @Nullable TrackState previous, TrackState track) {
     if (history.mergeableIds.contains(track.id())) return;
     if (track.dropped()) {
-      // A superseded drop waits for the next report, and takes effect at the end of an alert.
-      boolean isDeferred =
-          alertedIds.contains(track.id())
-              && track.attributes().facts().facts().drops().stream().anyMatch(Drop::isDeferred)
-              && supersededResults.containsKey(new Effect(track.id(), DROPPED));
-      if (!isDeferred && !history.canBeExpired(track.observation().time()))
+      if (!history.canBeExpired(track.observation().time()))
         requireSubmitted(process, track, DROPPED);
       return;
     }
     if (history.getAgeMillis(track.observation().time()) < -MAX_FUTURE_MILLIS)
       throw createViolation(process + " shows " + track + ", which is dated in the future");
-    if (track.attributes().isAlert()) alertedIds.add(track.id());
     liveVersions.add(new Effect(track.id(), track.version()));
     Observation observation = getReportedObservation(track);
     if (!isHeldByTombstone(new Effect(track.id(), observation)))

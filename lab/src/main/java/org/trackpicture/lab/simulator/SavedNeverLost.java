@@ -31,9 +31,6 @@ final class SavedNeverLost implements Invariant {
    */
   private final Set<VersionKey> inexactVersions = new HashSet<>();
 
-  /** These can be tombstones, because a copy's earlier receipt can put its alert before a drop. */
-  private final Set<VersionKey> alertVersions = new HashSet<>();
-
   private final Map<VersionKey, List<MergeState>> mergesByVersion = new HashMap<>();
 
   SavedNeverLost(SavedHistory history) {
@@ -80,8 +77,6 @@ final class SavedNeverLost implements Invariant {
     if (canDrop(request) && !(submission.result instanceof Result.Unknown))
       history.removePossibleDrop(request.trackId(), getDropMillis(request));
     if (!(submission.result instanceof Result.Saved saved)) return;
-    if (request instanceof Request.Report report && report.isAlert())
-      alertVersions.add(new VersionKey(report.trackId(), saved.version()));
     // A drop can end only the earlier claims of a track that a later report keeps live.
     if (canDrop(request)) {
       history.addCancellation(request.trackId(), saved.version());
@@ -108,7 +103,7 @@ final class SavedNeverLost implements Invariant {
             saved.version(),
             new SavedHistory.Entry(saved.version(), minTime, saved.epoch(), false));
     if (known == null) inexactVersions.add(new VersionKey(trackId, saved.version()));
-    else if (known.dropped() && !alertVersions.contains(new VersionKey(trackId, saved.version())))
+    else if (known.dropped())
       throw createViolation(trackId + " was saved as " + known + " and as " + saved);
   }
 
@@ -135,13 +130,8 @@ final class SavedNeverLost implements Invariant {
   private void addEntry(String trackId, SavedHistory.Entry entry) {
     NavigableMap<Long, SavedHistory.Entry> entries = history.getEntries(trackId);
     VersionKey key = new VersionKey(trackId, entry.version());
-    if ((!entry.dropped() || alertVersions.contains(key)) && inexactVersions.remove(key))
-      entries.remove(entry.version());
+    if (!entry.dropped() && inexactVersions.remove(key)) entries.remove(entry.version());
     SavedHistory.Entry known = entries.putIfAbsent(entry.version(), entry);
-    if (known != null && entry.dropped() != known.dropped() && alertVersions.contains(key)) {
-      entries.put(entry.version(), entry.dropped() ? entry : known);
-      return;
-    }
     if (known != null) {
       if (entry.dropped() != known.dropped() || (!entry.dropped() && known.time() != entry.time()))
         throw createViolation(trackId + " was saved as " + known + " and as " + entry);

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.facts.Drop;
 import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.Scope;
@@ -96,10 +95,8 @@ final class SingleValuePerVersion implements Invariant {
 
   private boolean hasEffect(Request request, Result.Saved saved, TrackState track) {
     Request.Report report = findReport(request);
-    // The earlier receipt of an alert's copy can put that alert before a drop.
     if (report != null && !saved.omitsPosition())
-      return (!track.dropped() || report.isAlert())
-          && report.observation().equals(track.observation());
+      return !track.dropped() && report.observation().equals(track.observation());
     if (request instanceof Request.Amendment amendment)
       return Objects.equals(amendment.label(), track.attributes().operatorLabel())
           || isClearedBeforeFederatesLabel(amendment, track);
@@ -111,7 +108,7 @@ final class SingleValuePerVersion implements Invariant {
     TrackFacts stated = RequestFacts.createFacts(request, settings);
     TrackFacts joined = carried.joinFacts(stated);
     return joined.sources().equals(carried.sources())
-        && (joined.drops().equals(carried.drops()) || holdsAsDeferred(carried, stated))
+        && joined.drops().equals(carried.drops())
         && stated.events().stream()
             .allMatch(
                 event ->
@@ -120,15 +117,5 @@ final class SingleValuePerVersion implements Invariant {
                             held ->
                                 held.key().type() == event.key().type()
                                     && held.getStatedAtMillis() >= event.getStatedAtMillis()));
-  }
-
-  /** A drop that precedes an amendment is deferred, and can still end an alert. */
-  private static boolean holdsAsDeferred(TrackFacts carried, TrackFacts stated) {
-    return stated.drops().stream()
-        .map(
-            drop ->
-                new Drop(
-                    drop.scope(), drop.isByOperator(), drop.droppedAtMillis(), drop.origin(), true))
-        .allMatch(carried.drops()::contains);
   }
 }

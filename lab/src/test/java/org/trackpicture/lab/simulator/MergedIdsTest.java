@@ -272,6 +272,23 @@ class MergedIdsTest {
   }
 
   @Test
+  void amendmentOfAReusedAliasStaysIfTheNewObjectsSecondReportOvertakesItsFirst() {
+    submitRequest(createReport(aliasId, ADDRESSED));
+    amendLabel(aliasId, "BANDIT");
+    submitRequest(createReport(primaryId, ADDRESSED));
+    waitForAliases(1);
+    submitRequest(createReport(primaryId, ADDRESSED));
+
+    submitAhead(
+        createReport(aliasId, AIRCRAFT, FAR_LATITUDE * 2).withQuality(Quality.NONE.withNewTrack()));
+    submitRequest(createReport(aliasId, AIRCRAFT, FAR_LATITUDE * 2));
+
+    assertSeparated();
+    assertThat(getAttributes(primaryId).operatorLabel()).isEqualTo("BANDIT");
+    assertThat(getAttributes(aliasId).operatorLabel()).isNull();
+  }
+
+  @Test
   void aliasThatReturnsFarAwayIsAnotherObjectThanTheDroppedTrack() {
     mergeAmendedTracks();
     submitRequest(new Request.Drop(primaryId, 0, script.workload.createOrigin()));

@@ -2,6 +2,7 @@ package org.trackpicture.server.duplicates;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.trackpicture.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -88,6 +89,17 @@ class DuplicateDetectorTest {
     scanTracks();
 
     assertThat(certainPairs).isNotEmpty().allMatch(pair -> pair.contains("single"));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "motion-merges-close-objects", message = "certain pairs")
+  void twoCloseObjectsThatOneRadarEachSeesStayApart() {
+    addTracks(0, "w1");
+    addTracks(20, "e2");
+
+    scanTracks();
+
+    assertThat(certainPairs).as("certain pairs").isEmpty();
   }
 
   @Test
