@@ -65,10 +65,7 @@ the smaller one, so a merge renames the aircraft. It therefore happens only if a
 
 ## Limits
 
-- A decision about the merged track stays with the primary after a separation. Only a reuse of the primary's id passes it to the aliases.
-- Only the reporting source's position is stored. Another alias returns at its position from before the merge, with its true age, until its next report.
-  A primary whose own sensor still reports stays at the alias's position until that sensor's next report.
-- A primary that refuses an alias, for its limit of 16 or because it was dropped meanwhile, ends a merge that was answered `saved`.
+- Release 0.5.0 replaced [the rules](rules-per-id.md) by which facts move, and with them this design's limits on decisions, positions and results.
 - The history of an alias ends with its drop, and continues under the primary's id.
 
 **Tests.** `MergeTest` scripts each rule on simulated posts with a radio. Every sixth simulator seed adds a run with `MergeWorkload` and `MergesConverge`.

@@ -31,6 +31,8 @@ These admission rules are outside the join, and the property tests avoid them:
 
 ## A withdrawal by another source
 
+Release 0.5.0 [reversed this](bug-removal-ends-foreign-alerts.md), and [no longer defers drops](bug-superseded-drop-applies-later.md).
+
 A withdrawal from a source that raised nothing ends every earlier alert of its track, unmarked. Marking those as `order_uncertain` would err
 toward showing an emergency, but was rejected. `PUT /v1/withdrawals/{id}` is documented to cancel an alert, and a device's cancellation often
 arrives through another feed or from another address than its alert, which makes it another source. Each such alert would need an operator.

@@ -144,7 +144,8 @@ final class MergeRules {
     MergeState copy = MergedFacts.findCopy(facts, merge);
     if (redirection != null
         || !merge.isActive()
-        || (copy != null && (copy.isActive() || copy.startedAtMillis() >= merge.startedAtMillis()))) {
+        || (copy != null
+            && (copy.isActive() || copy.startedAtMillis() >= merge.startedAtMillis()))) {
       return redirection;
     }
     long decidedAtMillis =

@@ -98,7 +98,8 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
   private TrackFacts joinAtAlias(
       Request.MergeStep step, TrackState held, TrackFacts heldFacts, long nowMillis) {
     TrackFacts facts = heldFacts;
-    if (step.merge().primaryId().equals(MergedFacts.findPrimaryId(heldFacts)) && !step.merge().holdsFacts()) {
+    if (step.merge().primaryId().equals(MergedFacts.findPrimaryId(heldFacts))
+        && !step.merge().holdsFacts()) {
       // The origin outranks each merge that was decided about the former merged track.
       MergeState merge = step.merge();
       facts =

@@ -77,7 +77,8 @@ record Removals(ClusterSettings settings, ClockLeads clockLeads) {
         request instanceof Request.Withdrawal withdrawal
             ? Math.max(timeMillis, withdrawal.receipt().timeMillis())
             : timeMillis + ((Request.Drop) request).uncertaintyMillis();
-    if (covered.sources().stream().anyMatch(reporter -> clockLeads.isReportedAfter(reporter, maxDecidedMillis))) {
+    if (covered.sources().stream()
+        .anyMatch(reporter -> clockLeads.isReportedAfter(reporter, maxDecidedMillis))) {
       return stated;
     }
     Precision precision = settings.precision();

@@ -205,9 +205,7 @@ public final class Sequencer {
     Result result = joinRequest(request, held, verdict, nowMillis);
     if (!(result instanceof Result.Saved saved)) {
       TrackState state = log.getTrack(request.trackId());
-      return result instanceof Result.Superseded
-              && state != null
-              && isInForce(request, state)
+      return result instanceof Result.Superseded && state != null && isInForce(request, state)
           ? state.toSaved()
           : result;
     }

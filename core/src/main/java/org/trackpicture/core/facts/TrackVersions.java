@@ -1,10 +1,10 @@
 package org.trackpicture.core.facts;
 
-import org.trackpicture.core.track.AlertKind;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.TrackState;
 

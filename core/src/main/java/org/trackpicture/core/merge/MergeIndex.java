@@ -126,6 +126,15 @@ public final class MergeIndex implements PictureListener {
     }
   }
 
+  /** Returns for how long the oldest tombstone that waits for its primary has been held, or 0. */
+  public long getHeldMillis() {
+    return heldById.isEmpty()
+        ? 0
+        : clock.getMonotonicMillis()
+            + TimeBase.RESULT_BOUND_MILLIS
+            - heldById.values().iterator().next().deadlineMillis();
+  }
+
   private void releaseAliases(TrackState primary) {
     if (!heldById.isEmpty()) {
       primary.attributes().getMergedIds().forEach(this::releaseTombstone);

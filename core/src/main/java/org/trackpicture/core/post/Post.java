@@ -203,7 +203,8 @@ public final class Post {
             membership,
             grants,
             dissemination,
-            ownership);
+            ownership,
+            mergeIndex);
     unsavedFacts =
         new UnsavedFactsExchange(
             clock, links, messenger, membership, host.listener()::onUnsavedFacts);

@@ -18,6 +18,7 @@ import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.ingress.TrackLimitMonitor;
 import org.trackpicture.core.link.BearerStatus;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.merge.MergeIndex;
 import org.trackpicture.core.ownership.Ownership;
 import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.replication.PictureStatus;
@@ -34,6 +35,7 @@ final class StatusReporter {
   private final GrantTable grants;
   private final Dissemination dissemination;
   private final Ownership ownership;
+  private final MergeIndex mergeIndex;
   private final AnnouncementSource announcementSource;
   private final StatusHistory history;
   private final DiskRecoveryMonitor diskRecoveryMonitor;
@@ -53,7 +55,8 @@ final class StatusReporter {
       Membership membership,
       GrantTable grants,
       Dissemination dissemination,
-      Ownership ownership) {
+      Ownership ownership,
+      MergeIndex mergeIndex) {
     this.clock = clock;
     this.counters = counters;
     this.settings = settings;
@@ -64,6 +67,7 @@ final class StatusReporter {
     this.grants = grants;
     this.dissemination = dissemination;
     this.ownership = ownership;
+    this.mergeIndex = mergeIndex;
     diskRecoveryMonitor = new DiskRecoveryMonitor(clock, settings.expiryMillis());
     history = new StatusHistory(grants, settings.getShardCount());
     announcementSource =
@@ -169,7 +173,8 @@ final class StatusReporter {
         recordLog.isStalled() || recordLog.isSlow(),
         dissemination.getStoredPicture().getRestoredCoverage().coversShownPicture(),
         roster,
-        describePicture(clusterTimeMillis).addLag(membership.getSuspendedMillis()),
+        describePicture(clusterTimeMillis)
+            .addLag(membership.getSuspendedMillis() + mergeIndex.getHeldMillis()),
         roster.selectMembers(postId -> true).stream().mapToObj(this::describePeer).toList(),
         IntStream.range(0, settings.getShardCount()).mapToObj(this::describeShard).toList(),
         conflictingPeerIds,

@@ -2,7 +2,6 @@ package org.trackpicture.core.ownership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.trackpicture.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -21,6 +20,7 @@ import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.ShownAlert;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** What ends an alert of a track without merges, and what does not. */
 class AlertEndingsTest extends SequencedTrack {
@@ -78,7 +78,9 @@ class AlertEndingsTest extends SequencedTrack {
     submitRequest(createReport(13));
     setClusterTime(14);
 
-    submitRequest(new Receipt(Receipt.Channel.API, toMillis(14)).stampRequest(createWithdrawal(10, "other", false)));
+    submitRequest(
+        new Receipt(Receipt.Channel.API, toMillis(14))
+            .stampRequest(createWithdrawal(10, "other", false)));
 
     assertThat(getAttributes().isWithdrawn()).as("is withdrawn").isFalse();
   }

@@ -2,7 +2,6 @@ package org.trackpicture.core.ownership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.trackpicture.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -16,6 +15,7 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Sensors with a bias report one object that moves north, under one id. */
 class SeveralSensorsTest {
@@ -101,7 +101,8 @@ class SeveralSensorsTest {
     List<Sensor> sensors =
         List.of(new Sensor("silent", 10, 0, 400, 15), new Sensor("lagging", 10, 5, -400, 15));
 
-    Figures figures = followObject(new SequencedTrack(), Domain.AIR, 20, sensors, new SplittableRandom(1), 1_000);
+    Figures figures =
+        followObject(new SequencedTrack(), Domain.AIR, 20, sensors, new SplittableRandom(1), 1_000);
 
     assertThat(figures.backwardStepCount()).as("backward steps").isZero();
     assertThat(figures.maxAgeDeciseconds()).isLessThanOrEqualTo(30);

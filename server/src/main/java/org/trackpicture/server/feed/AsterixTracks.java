@@ -220,7 +220,7 @@ final class AsterixTracks {
         object.position = alerted;
         return trackId;
       }
-      if (freeId == null && !hasAlert(sensed, trackId, sink)) {
+      if (freeId == null && (!hasAlert(sensed, trackId, sink) || sink.isAlertOfAliases(trackId))) {
         freeId = trackId;
       }
     }

@@ -207,6 +207,14 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
         precision.toMillis(observation.time()));
   }
 
+  @Override
+  public boolean isAlertOfAliases(String trackId) {
+    TrackState track = findAlertedTrack(trackId);
+    return track != null
+        && track.attributes().getEvents().stream()
+            .noneMatch(event -> event.isAlert() && event.key().scope().trackId().isEmpty());
+  }
+
   /** A local contact includes the alerts of its saved track. */
   private @Nullable TrackState findAlertedTrack(String trackId) {
     LocalContact contact = services.fanOut().getLocalContacts().findContact(trackId);

@@ -38,6 +38,14 @@ public interface FeedSink extends DistressSignals.Output {
   /** Names the sensor of the following calls, if the messages of one sender come from several. */
   default void onSensor(String sensorName) {}
 
+  /**
+   * Returns whether {@code trackId} shows only alerts of its aliases, which its reuse leaves to
+   * them.
+   */
+  default boolean isAlertOfAliases(String trackId) {
+    return false;
+  }
+
   /** Returns the position of {@code trackId} if the picture shows it with an alert, or null. */
   default @Nullable LastPosition findAlertPosition(String trackId) {
     return null;

@@ -2,7 +2,6 @@ package org.trackpicture.server.duplicates;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.trackpicture.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +23,7 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.server.duplicates.DuplicateDetector.Duplicate;
+import org.trackpicture.testing.ExpectedFailure;
 
 /**
  * Two radars report in turn. The east one shows everything 300 m further east than the west one.
