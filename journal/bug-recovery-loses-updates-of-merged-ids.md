@@ -14,8 +14,12 @@ return no post showed the emergency. Amendments and cancellations were lost too,
 - A former primary that gains an alias's facts starts the separation again.
 - If the sides have merged one id into two different tracks, both merges end, and all three tracks are shown.
 
+**Second find.** In simulator seed 480, a separation moved a track back to its own position just after a new generation began. A restarted post took
+that for a lost position, showed its old version, and restored the alias's position. A position of an id that has left now counts as no later one, and a
+restored separation returns the track to its own position.
+
 **Rejected.** The returning post could route each fact to the id that shows it now. It cannot do that for facts that only the new generation has.
 
-**Test.** `RecoveredMergeTest`.
+**Test.** `RecoveredMergeTest`, of whose 16 first cases 14 failed before.
 
 **Cost.** One further version at the alias and at the primary.

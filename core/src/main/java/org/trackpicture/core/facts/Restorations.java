@@ -88,17 +88,47 @@ public final class Restorations {
     return !presentFacts.joinFacts(facts).equals(presentFacts);
   }
 
+  /**
+   * Returns whether the position of {@code earlier} is that of an id which has left the track
+   * {@code present} since, or of an earlier object with its id.
+   */
+  public static boolean hasPositionLeft(TrackState earlier, TrackState present) {
+    if (!MergedFacts.canStepBack(earlier, present)) {
+      return false;
+    }
+    TrackFacts before = earlier.attributes().facts().explicitFacts();
+    TrackFacts after = present.attributes().facts().explicitFacts();
+    String aliasId = Scope.getAliasId(earlier.attributes().source());
+    return !MergedFacts.isMerged(before.joinFacts(after), aliasId)
+        || (MergeTree.hasAliases(before.merges())
+            && IdReuse.getEndedAtMillis(after, "") > IdReuse.getEndedAtMillis(before, ""));
+  }
+
   private static TrackFacts deriveFacts(@Nullable TrackState state, ClusterSettings settings) {
     return state == null ? TrackFacts.NONE : TrackFacts.deriveFacts(state, settings);
   }
 
-  /** Returns null if {@code restoration} adds nothing. */
-  static @Nullable Joined joinStates(
+  private static @Nullable Joined joinStates(
       Request.Restoration restoration,
       @Nullable TrackState present,
       TrackFacts presentFacts,
       ClusterSettings settings,
       long nowMillis) {
+    return joinStates(restoration, present, presentFacts, settings, nowMillis, /* isLegacy= */ false);
+  }
+
+  /**
+   * Returns null if {@code restoration} adds nothing.
+   *
+   * @param isLegacy whether the result must follow {@link LegacyRules}
+   */
+  static @Nullable Joined joinStates(
+      Request.Restoration restoration,
+      @Nullable TrackState present,
+      TrackFacts presentFacts,
+      ClusterSettings settings,
+      long nowMillis,
+      boolean isLegacy) {
     TrackState earlier = settings.resolveExpiry(restoration.state(), nowMillis);
     TrackFacts restored = RequestFacts.createFacts(restoration, settings);
     boolean isExpired = settings.isExpired(earlier, nowMillis);
@@ -114,7 +144,8 @@ public final class Restorations {
     restored = ImportAdmission.selectRestorable(restored, presentFacts);
     Position presentPosition = Objects.requireNonNull(presentFacts.position());
     Position restoredPosition = Objects.requireNonNull(restored.position());
-    int order = Position.TIME_ORDER.compare(restoredPosition, presentPosition);
+    boolean hasLeft = hasPositionLeft(earlier, present);
+    int order = hasLeft ? -1 : Position.TIME_ORDER.compare(restoredPosition, presentPosition);
     boolean isAhead = order > 0 && !(isExpired && settings.isExpired(present, nowMillis));
     if (presentPosition.hasFix()
         && restoredPosition.hasFix()
@@ -138,7 +169,7 @@ public final class Restorations {
                     && drop.droppedAtMillis() >= reportedAtMillis);
     // No post's position may go back in time, even if it had no fix.
     long minTime =
-        order > 0 && !isAhead
+        hasLeft || (order > 0 && !isAhead)
             ? Long.MIN_VALUE
             : Math.max(earlier.observation().time(), present.observation().time());
     TrackFacts confirmed =
@@ -153,7 +184,13 @@ public final class Restorations {
         RestoredMerges.joinFacts(
             ImportAdmission.removeReplaced(confirmed, restored),
             expireNewAlerts(restored, presentFacts, nowMillis));
-    facts = FactLimits.limitFacts(facts.withPosition(position.withMinTime(minTime)), settings);
+    facts =
+        RestoredMerges.returnToOwnPosition(
+            facts.withPosition(position.withMinTime(minTime)), presentFacts, restored);
+    if (isLegacy) {
+      facts = LegacyRules.convertFacts(LegacyRules.keepTime(facts, present));
+    }
+    facts = FactLimits.limitFacts(facts, settings);
     TrackView view = TrackView.computeView(facts, settings);
     TrackState contents =
         TrackVersions.createContents(present.id(), present, facts, view, settings);

@@ -1,5 +1,7 @@
 package org.trackpicture.core.facts;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import java.util.List;
 import org.trackpicture.core.facts.MergeState.Phase;
 
@@ -31,6 +33,34 @@ final class RestoredMerges {
                             /* isSeparatedByOperator= */ true)
                         : reopenMerge(merge, joined, present, restored))
             .toList());
+  }
+
+  /**
+   * Replaces the position of {@code joined} by the latest one of its remaining ids, if it is that
+   * of an alias whose separation by an operator the join has begun.
+   */
+  static TrackFacts returnToOwnPosition(TrackFacts joined, TrackFacts present, TrackFacts restored) {
+    String aliasId = Scope.getAliasId(Objects.requireNonNull(joined.position()).source());
+    if (MergedFacts.isMerged(joined, aliasId)
+        || joined.merges().stream()
+            .filter(merge -> merge.isSeparatedByOperator() && merge.phase() == Phase.SEPARATING)
+            .noneMatch(merge -> !merge.aliasId().isEmpty() && hasAdvanced(merge, present))) {
+      return joined;
+    }
+    return Stream.of(present, restored)
+        .flatMap(
+            facts ->
+                Stream.ofNullable(
+                    IdPositions.findLatest(facts, id -> MergedFacts.isMerged(joined, id))))
+        .filter(position -> MergedFacts.isMerged(joined, Scope.getAliasId(position.source())))
+        .max(Position.TIME_ORDER)
+        .map(joined::withPosition)
+        .orElse(joined);
+  }
+
+  private static boolean hasAdvanced(MergeState merge, TrackFacts present) {
+    MergeState copy = MergedFacts.findCopy(present, merge);
+    return copy != null && (copy.isActive() || copy.startedAtMillis() < merge.startedAtMillis());
   }
 
   /** Ends the merges of the aliases of {@code facts} that {@code other} has ended. */

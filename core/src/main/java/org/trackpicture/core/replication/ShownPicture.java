@@ -242,8 +242,7 @@ final class ShownPicture {
       reportIfLost(retained, state);
     } else if (previous != null
         && isOfLaterGeneration(state, previous)
-        && (!isLossless
-            || (isOlder(state, previous) && !MergedFacts.canStepBack(previous, state)))) {
+        && (!isLossless || isOlder(state, previous))) {
       if (isBehind(state, previous)) {
         hideState(state, previous, replica.getShard(entry.shard));
         return;
@@ -313,7 +312,8 @@ final class ShownPicture {
 
   /** Returns whether showing {@code state} after {@code shown} would go back in time. */
   private static boolean isOlder(TrackState state, TrackState shown) {
-    return state.observation().time() < shown.observation().time();
+    return state.observation().time() < shown.observation().time()
+        && !Restorations.hasPositionLeft(shown, state);
   }
 
   private boolean isTooOld(TrackState state) {

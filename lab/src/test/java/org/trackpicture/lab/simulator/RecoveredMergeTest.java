@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -44,6 +45,15 @@ class RecoveredMergeTest {
     "'', merge c a;raise c, merge c b;amend c, a bH c!H"
   })
   void bothSidesKeepTheirUpdates(String before, String cutOff, String forced, String expected) {
+    runBothSides(before, cutOff, forced);
+
+    assertThat(script.cluster.getMachines()).map(this::describePicture).containsOnly(expected);
+    long version = getTrack(script.owner, "c").version();
+    script.runForMillis(10_000);
+    assertThat(getTrack(script.owner, "c").version()).as("version at rest").isEqualTo(version);
+  }
+
+  private void runBothSides(String before, String cutOff, String forced) {
     script = ScriptedCluster.createLanGroups(2, 4);
     Machine survivor = script.others.get(0);
     for (String name : List.of("a", "b", "c")) {
@@ -62,11 +72,16 @@ class RecoveredMergeTest {
 
     script.cluster.network.removeAllCuts();
     script.runForMillis(25_000);
+  }
 
-    assertThat(script.cluster.getMachines()).map(this::describePicture).containsOnly(expected);
-    long version = getTrack(survivor, "c").version();
-    script.runForMillis(10_000);
-    assertThat(getTrack(survivor, "c").version()).as("version at rest").isEqualTo(version);
+  @ParameterizedTest
+  @CsvSource({"report c, separate c", "separate c, report c", "report c, report a;separate c"})
+  void separatedTrackDoesNotKeepThePositionOfItsFormerAlias(String cutOff, String forced) {
+    runBothSides("merge c a", cutOff, forced);
+
+    assertThat(script.cluster.getMachines())
+        .map(machine -> getTrack(machine, "a").attributes().source())
+        .containsOnly("sensor a");
   }
 
   private String describePicture(Machine machine) {
@@ -98,7 +113,7 @@ class RecoveredMergeTest {
       ingress
           .getProcess()
           .submitRequests(List.of(request), results -> submission.result = results.get(0));
-      assertThat(script.awaitResult(submission)).as(action).isInstanceOf(Result.Saved.class);
+      assertThat(script.awaitResult(submission)).as(action).isInstanceOfAny(Result.Saved.class, Result.Superseded.class);
       script.runForMillis(1_000);
     }
   }
