@@ -13,6 +13,9 @@ The end of an exercise needed a track with one source, and only CoT had it.
 s to 60 s. Each alert and end follows the last one by at least 1 ms, and an alert's receipt follows a removal's. A CoT or ASTERIX
 sender ends an exercise whenever the picture has its own claim.
 
+`POST /v1/reports` raised a table's signal and never ended it (R17). A record that denies the signal now adds a cancellation, if the request or the picture has that
+source's alert (`SignalEndingsApiTest`).
+
 **Rejected or failed.** An alert in every message would load the radios. After a restart, a feed still ends only an alert that the
 picture shows as its own, because a version has only the newest alert of a kind.
 

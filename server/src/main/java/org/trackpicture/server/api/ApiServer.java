@@ -126,6 +126,7 @@ public final class ApiServer implements AutoCloseable {
         new ReportEndpoint(
                 clusterSettings.precision(),
                 post,
+                fanOut.getMarkedTracks(),
                 metrics,
                 accessControl.getAuditLog(),
                 limits,

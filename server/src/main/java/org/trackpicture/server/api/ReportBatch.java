@@ -1,5 +1,7 @@
 package org.trackpicture.server.api;
 
+import org.trackpicture.server.fanout.MarkedTracks;
+import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -33,13 +35,16 @@ final class ReportBatch {
   private final List<Request> requests = new ArrayList<>();
   private final Map<Integer, ParsedReport.Invalid> invalidByIndex = new HashMap<>();
   private final List<String> ignoredNames;
+  private final SignalEndings endings;
 
   /** Reads all of {@code reader}, within the limits on the request of {@code exchange}. */
-  ReportBatch(ReportReader reader, Precision precision, Exchange exchange, RequestTimer timer)
+  ReportBatch(ReportReader reader, Precision precision, MarkedTracks markedTracks, Exchange exchange, RequestTimer timer)
       throws IOException {
     timer.checkParseTimeout();
     long bodyByteCount = exchange.getBody().writerIndex();
     String source = exchange.getCredential().id();
+    endings = new SignalEndings(markedTracks, source);
+
     // A request that cannot fit is refused before the cost of parsing it.
     exchange
         .getReservation()
@@ -61,6 +66,7 @@ final class ReportBatch {
         exchange.getReservation().growTo(bodyByteCount + (long) index * BYTES_PER_REPORT);
       }
       if (report instanceof SensorReport valid) {
+        endings.addRecord(requests.size(), valid, reader.hasSignalState());
         requests.add(valid.toRequest(precision, source));
       } else {
         invalidByIndex.put(index, (ParsedReport.Invalid) report);
@@ -71,6 +77,11 @@ final class ReportBatch {
 
   List<Request> getRequests() {
     return requests;
+  }
+
+  /** Returns the cancellations that the requests imply, given their {@code results}. */
+  List<Request> getCancellations(List<Result> results) {
+    return endings.getCancellations(results);
   }
 
   /** Returns the columns or keys whose values are in no report. */

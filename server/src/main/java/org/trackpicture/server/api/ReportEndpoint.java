@@ -1,5 +1,6 @@
 package org.trackpicture.server.api;
 
+import org.trackpicture.server.fanout.MarkedTracks;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.netty.buffer.ByteBufInputStream;
@@ -63,7 +64,7 @@ final class ReportEndpoint {
 
   private final Precision precision;
   private final PostHandle post;
-
+  private final MarkedTracks markedTracks;
   private final PostMetrics metrics;
   private final AuditLog auditLog;
   private final ServerLimits limits;
@@ -73,13 +74,14 @@ final class ReportEndpoint {
   ReportEndpoint(
       Precision precision,
       PostHandle post,
+      MarkedTracks markedTracks,
       PostMetrics metrics,
       AuditLog auditLog,
       ServerLimits limits,
       Executor workers) {
     this.precision = precision;
     this.post = post;
-
+    this.markedTracks = markedTracks;
     this.metrics = metrics;
     this.auditLog = auditLog;
     this.limits = limits;
@@ -240,7 +242,7 @@ final class ReportEndpoint {
 
   private void submitReports(Exchange exchange, RequestTimer timer) throws IOException {
     long startNanos = System.nanoTime();
-    ReportBatch batch = new ReportBatch(createReader(exchange), precision, exchange, timer);
+    ReportBatch batch = new ReportBatch(createReader(exchange), precision, markedTracks, exchange, timer);
     exchange.getBody().capacity(0);
     if (!batch.getIgnoredNames().isEmpty()) {
       exchange
@@ -252,6 +254,11 @@ final class ReportEndpoint {
         timer.submitRequests(exchange, batch.getRequests()),
         results -> {
           metrics.recordSubmitDuration(System.nanoTime() - startNanos);
+          List<Request> cancellations = batch.getCancellations(results);
+          if (!cancellations.isEmpty()) {
+            // While the picture shows the alert, the sender's next record repeats its cancellation.
+            var unused = post.submitRequests(exchange.getCredential().id(), cancellations);
+          }
           exchange.sendResponse(
               HttpResponseStatus.OK,
               mediaType,

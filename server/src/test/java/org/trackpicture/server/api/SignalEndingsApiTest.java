@@ -1,0 +1,47 @@
+package org.trackpicture.server.api;
+
+import org.trackpicture.core.track.RefusalReason;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.server.fanout.FakePost;
+
+class SignalEndingsApiTest extends ApiFixture {
+  @ParameterizedTest
+  @CsvSource({
+    "true, 1234, 0, 1",
+    "false, 1234, 0, 1",
+    "false, 7700, 0, 0",
+    "false, 0000, 0, 0",
+    "false, 1234, 20, 0"
+  })
+  void laterOrdinarySquawkEndsTheEmergency(
+      boolean isSameRequest, String squawk, int ageSeconds, int expectedCount) throws Exception {
+    String distress = formatRecord("7700", 10);
+    if (!isSameRequest) {
+      submitReports(distress);
+      await().until(() -> post.fanOut.getMarkedTracks().findTrack("icao:4b1908") != null);
+    }
+
+    String body = (isSameRequest ? distress : "") + formatRecord(squawk, ageSeconds);
+    assertThat(sendRequest("POST", "/v1/reports", body).status()).isEqualTo(200);
+
+    assertThat(post.requests).filteredOn(Request.Withdrawal.class::isInstance).hasSize(expectedCount);
+  }
+
+  @Test
+  void refusedRecordEndsNothing() throws Exception {
+    post.refusalReason = RefusalReason.IMPLAUSIBLE;
+    sendRequest("POST", "/v1/reports", formatRecord("7700", 10) + formatRecord("1234", 0));
+    assertThat(post.requests).hasSize(2).allMatch(Request.Report.class::isInstance);
+  }
+
+  private static String formatRecord(String squawk, int ageSeconds) {
+    return "{\"icao24\":\"4b1908\",\"time\":%d,\"lat\":54,\"lon\":18,\"squawk\":\"%s\"}\n"
+        .formatted(FakePost.NOW_MILLIS / 1000 - ageSeconds, squawk);
+  }
+}
