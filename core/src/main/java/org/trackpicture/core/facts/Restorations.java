@@ -114,7 +114,8 @@ public final class Restorations {
       TrackFacts presentFacts,
       ClusterSettings settings,
       long nowMillis) {
-    return joinStates(restoration, present, presentFacts, settings, nowMillis, /* isLegacy= */ false);
+    return joinStates(
+        restoration, present, presentFacts, settings, nowMillis, /* isLegacy= */ false);
   }
 
   /**

@@ -1,8 +1,8 @@
 package org.trackpicture.core.facts;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.trackpicture.core.facts.MergeState.Phase;
 
 /**
@@ -39,7 +39,8 @@ final class RestoredMerges {
    * Replaces the position of {@code joined} by the latest one of its remaining ids, if it is that
    * of an alias whose separation by an operator the join has begun.
    */
-  static TrackFacts returnToOwnPosition(TrackFacts joined, TrackFacts present, TrackFacts restored) {
+  static TrackFacts returnToOwnPosition(
+      TrackFacts joined, TrackFacts present, TrackFacts restored) {
     String aliasId = Scope.getAliasId(Objects.requireNonNull(joined.position()).source());
     if (MergedFacts.isMerged(joined, aliasId)
         || joined.merges().stream()

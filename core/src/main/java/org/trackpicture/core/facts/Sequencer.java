@@ -371,7 +371,8 @@ public final class Sequencer {
   private Result sequenceRestoration(
       Request.Restoration restoration, @Nullable TrackState held, long nowMillis) {
     Restorations.Joined joined =
-        Restorations.joinStates(restoration, held, batch.getFacts(held), settings, nowMillis, admission.isLegacy());
+        Restorations.joinStates(
+            restoration, held, batch.getFacts(held), settings, nowMillis, admission.isLegacy());
     TrackState earlier = restoration.state();
     long observedAtMillis = precision.toMillis(earlier.observation().time());
     if (joined == null) {

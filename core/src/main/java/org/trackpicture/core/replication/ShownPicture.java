@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.ExpiryTime;
-import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.Restorations;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;

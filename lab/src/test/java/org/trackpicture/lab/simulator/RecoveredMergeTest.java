@@ -1,6 +1,5 @@
 package org.trackpicture.lab.simulator;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -113,7 +112,9 @@ class RecoveredMergeTest {
       ingress
           .getProcess()
           .submitRequests(List.of(request), results -> submission.result = results.get(0));
-      assertThat(script.awaitResult(submission)).as(action).isInstanceOfAny(Result.Saved.class, Result.Superseded.class);
+      assertThat(script.awaitResult(submission))
+          .as(action)
+          .isInstanceOfAny(Result.Saved.class, Result.Superseded.class);
       script.runForMillis(1_000);
     }
   }

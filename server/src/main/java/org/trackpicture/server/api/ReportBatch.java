@@ -1,7 +1,5 @@
 package org.trackpicture.server.api;
 
-import org.trackpicture.server.fanout.MarkedTracks;
-import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -15,6 +13,7 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.server.fanout.MarkedTracks;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.metrics.PostMetrics;
 import org.trackpicture.server.report.JsonReportReader;
@@ -38,7 +37,12 @@ final class ReportBatch {
   private final SignalEndings endings;
 
   /** Reads all of {@code reader}, within the limits on the request of {@code exchange}. */
-  ReportBatch(ReportReader reader, Precision precision, MarkedTracks markedTracks, Exchange exchange, RequestTimer timer)
+  ReportBatch(
+      ReportReader reader,
+      Precision precision,
+      MarkedTracks markedTracks,
+      Exchange exchange,
+      RequestTimer timer)
       throws IOException {
     timer.checkParseTimeout();
     long bodyByteCount = exchange.getBody().writerIndex();

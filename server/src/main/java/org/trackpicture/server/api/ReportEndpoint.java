@@ -1,6 +1,5 @@
 package org.trackpicture.server.api;
 
-import org.trackpicture.server.fanout.MarkedTracks;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.netty.buffer.ByteBufInputStream;
@@ -29,6 +28,7 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
+import org.trackpicture.server.fanout.MarkedTracks;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.ShownAmendment;
 import org.trackpicture.server.metrics.PostMetrics;
@@ -242,7 +242,8 @@ final class ReportEndpoint {
 
   private void submitReports(Exchange exchange, RequestTimer timer) throws IOException {
     long startNanos = System.nanoTime();
-    ReportBatch batch = new ReportBatch(createReader(exchange), precision, markedTracks, exchange, timer);
+    ReportBatch batch =
+        new ReportBatch(createReader(exchange), precision, markedTracks, exchange, timer);
     exchange.getBody().capacity(0);
     if (!batch.getIgnoredNames().isEmpty()) {
       exchange

@@ -1,14 +1,14 @@
 package org.trackpicture.server.api;
 
-import org.trackpicture.core.track.Result;
-import java.util.TreeMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
 import org.trackpicture.server.fanout.MarkedTracks;
 import org.trackpicture.server.report.Distress;
 import org.trackpicture.server.report.SensorReport;
@@ -40,7 +40,9 @@ final class SignalEndings {
     String trackId = report.trackId();
     long timeMillis = report.observedAtMillis();
     Signal signal =
-        signalsByTrack.containsKey(trackId) ? signalsByTrack.get(trackId) : findShownSignal(trackId);
+        signalsByTrack.containsKey(trackId)
+            ? signalsByTrack.get(trackId)
+            : findShownSignal(trackId);
     if (signal != null && timeMillis <= signal.statedAtMillis()) {
       return;
     }
@@ -48,7 +50,8 @@ final class SignalEndings {
       signalsByTrack.put(trackId, new Signal(stated, timeMillis));
     } else if (signal != null && (signal.distress().isSquawk() ? hasSquawk : hasState)) {
       signalsByTrack.put(trackId, null);
-      cancellationsByIndex.put(index,
+      cancellationsByIndex.put(
+          index,
           Request.Withdrawal.createCancellation(trackId, source, timeMillis, AlertKind.EMERGENCY));
     }
   }

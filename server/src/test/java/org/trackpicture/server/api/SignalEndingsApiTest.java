@@ -1,12 +1,12 @@
 package org.trackpicture.server.api;
 
-import org.trackpicture.core.track.RefusalReason;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.server.fanout.FakePost;
 
@@ -30,7 +30,9 @@ class SignalEndingsApiTest extends ApiFixture {
     String body = (isSameRequest ? distress : "") + formatRecord(squawk, ageSeconds);
     assertThat(sendRequest("POST", "/v1/reports", body).status()).isEqualTo(200);
 
-    assertThat(post.requests).filteredOn(Request.Withdrawal.class::isInstance).hasSize(expectedCount);
+    assertThat(post.requests)
+        .filteredOn(Request.Withdrawal.class::isInstance)
+        .hasSize(expectedCount);
   }
 
   @Test

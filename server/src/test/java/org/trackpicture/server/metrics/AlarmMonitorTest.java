@@ -79,7 +79,10 @@ class AlarmMonitorTest {
       assertThat(monitor.getAlarms(post.getStatus()))
           .map(Alarm::detail)
           .satisfiesExactly(
-              detail -> assertThat(detail).endsWith("run `admin set-aside-data kestrel`"),
+              detail ->
+                  assertThat(detail)
+                      .endsWith(
+                          "run `admin set-aside-data kestrel`, or `admin restore` to keep that data"),
               detail -> assertThat(detail).contains("of another history: osprey"),
               detail -> assertThat(detail).contains("until 2027-01-15T08:00:00Z", "admin restore"));
     }
