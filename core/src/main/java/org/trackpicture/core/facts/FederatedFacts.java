@@ -133,11 +133,6 @@ public final class FederatedFacts {
         .withAmendments(MergedFacts.selectScopes(facts, isOwn.or(isFromFederate)).amendments());
   }
 
-  /** Returns whether the track still has the id for which {@code source} has reported. */
-  public static boolean isOfTrack(TrackFacts facts, String source) {
-    return MergedFacts.isMerged(facts, Scope.getAliasId(source));
-  }
-
   /** Returns the time up to which the claims of {@code scope} are those of an earlier object. */
   public static long getObjectStartMillis(TrackFacts facts, Scope scope) {
     Stream<Long> clearingTimes =

@@ -14,6 +14,7 @@ import org.trackpicture.core.facts.DisplacedPositions;
 import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.facts.ExportedEvents;
 import org.trackpicture.core.facts.FederatedFacts;
+import org.trackpicture.core.facts.InheritedMarks;
 import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.SourceFacts;
@@ -205,8 +206,8 @@ record ExportRules(Federate federate, ClusterSettings settings) {
   }
 
   /**
-   * An imported position stays here, and so does that of a separated alias, whose marking has left
-   * with it. An alert needs a position to create its track, if only one without a fix.
+   * An imported position stays here, and so does a former alias's whose marking is not known. An
+   * alert needs a position to create its track, if only one without a fix.
    */
   private ExportedTrack addPosition(
       TrackState state, TrackFacts ownFacts, Statement statement, TrackFilter filter) {
@@ -243,7 +244,7 @@ record ExportRules(Federate federate, ClusterSettings settings) {
   private static boolean isOwnPosition(TrackState state) {
     Attributes attributes = state.attributes();
     return !Scope.isFederateSource(attributes.source())
-        && FederatedFacts.isOfTrack(attributes.facts().explicitFacts(), attributes.source());
+        && InheritedMarks.hasMarks(attributes.facts().explicitFacts(), attributes.source());
   }
 
   private static Position getPosition(TrackState state) {

@@ -65,8 +65,11 @@ abstract class FederatedClusters {
   }
 
   ClusterLayout createLayout() {
-    return ClusterLayout.of(
-        Collections.nCopies(4, LinkClass.SATELLITE), ClusterLayout.DEFAULT_EXPIRY_MILLIS);
+    return createLanLayout(ClusterLayout.DEFAULT_EXPIRY_MILLIS);
+  }
+
+  static ClusterLayout createLanLayout(long expiryMillis) {
+    return new ClusterLayout(Collections.nCopies(4, LinkClass.LAN), 4, 1, 1, expiryMillis, 25, 200);
   }
 
   SimulatedCluster addCluster(String name) {

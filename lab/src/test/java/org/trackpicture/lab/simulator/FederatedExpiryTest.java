@@ -2,7 +2,6 @@ package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -16,7 +15,7 @@ import org.trackpicture.core.track.TrackFilter;
 class FederatedExpiryTest extends FederatedClusters {
   @Override
   ClusterLayout createLayout() {
-    return new ClusterLayout(Collections.nCopies(4, LinkClass.LAN), 4, 1, 1, 20_000, 25, 200);
+    return createLanLayout(20_000);
   }
 
   @Test

@@ -2,7 +2,6 @@ package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -16,6 +15,7 @@ import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Markings;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
@@ -24,18 +24,6 @@ import org.trackpicture.core.track.TrackFilter;
 /** No value leaves without its markings, and none of a third cluster. */
 @Execution(ExecutionMode.CONCURRENT)
 class FederatedExportTest extends FederatedClusters {
-  @Override
-  ClusterLayout createLayout() {
-    return new ClusterLayout(
-        Collections.nCopies(4, LinkClass.LAN),
-        4,
-        1,
-        1,
-        ClusterLayout.DEFAULT_EXPIRY_MILLIS,
-        25,
-        200);
-  }
-
   @Test
   void positionOfAMarkedAliasStaysAfterTheSeparation() {
     connectClusters(TrackFilter.ALL);
@@ -54,6 +42,32 @@ class FederatedExportTest extends FederatedClusters {
 
     waitUntil(() -> isShown(bravo, "alpha:p"));
     assertThat(getLatitude(bravo, "alpha:p")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "SECRET"})
+  void positionThatAReusedAliasLeavesKeepsItsMarking(String marking) {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "p", 0, FRIEND);
+    saveReport(alpha, "q", 0.05, FRIEND.withValue(Field.MARKING, marking));
+    mergeTracks(alpha, "q", "p");
+    scheduler.runForMillis(16_000);
+    setFilter(null, List.of());
+    saveReport(alpha, "q", 0.06, FRIEND);
+    submitPosition("q", 5, Quality.NONE.withNewTrack());
+    scheduler.runForMillis(5_000);
+
+    setFilter(TrackFilter.ALL, List.of());
+    waitUntil(() -> isShown(bravo, "alpha:q") && getLatitude(bravo, "alpha:q") == 5);
+    scheduler.runForMillis(2_000);
+
+    assertThat(getLatitude(alpha, "p")).isEqualTo(0.06);
+    assertThat(Markings.fromAttributes(getAttributes(alpha, "p")).formatMarkings())
+        .isEqualTo(marking);
+    assertThat(isShown(bravo, "alpha:p") && getLatitude(bravo, "alpha:p") == 0.06)
+        .isEqualTo(marking.isEmpty());
+    saveReport(alpha, "p", 0.07, FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:p") && getLatitude(bravo, "alpha:p") == 0.07);
   }
 
   private void saveSecretReport() {

@@ -17,18 +17,6 @@ import org.trackpicture.core.track.TrackState;
 /** Pauses and losses of gateways, and changes of the quota. */
 @Execution(ExecutionMode.CONCURRENT)
 class FederatedGatewayTest extends FederatedClusters {
-  @Override
-  ClusterLayout createLayout() {
-    return new ClusterLayout(
-        Collections.nCopies(4, LinkClass.LAN),
-        4,
-        1,
-        1,
-        ClusterLayout.DEFAULT_EXPIRY_MILLIS,
-        25,
-        200);
-  }
-
   @Test
   void resumedGatewayRemovesNothingThatTheOtherHasImported() {
     alpha.getMachines().forEach(machine -> machine.setLinkClass(LinkClass.LONG_SATELLITE));

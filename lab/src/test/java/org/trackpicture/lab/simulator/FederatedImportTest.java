@@ -2,7 +2,6 @@ package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -23,18 +22,6 @@ import org.trackpicture.core.track.TrackFilter;
 /** A federate changes only its own contribution, and that equals its statement. */
 @Execution(ExecutionMode.CONCURRENT)
 class FederatedImportTest extends FederatedClusters {
-  @Override
-  ClusterLayout createLayout() {
-    return new ClusterLayout(
-        Collections.nCopies(4, LinkClass.LAN),
-        4,
-        1,
-        1,
-        ClusterLayout.DEFAULT_EXPIRY_MILLIS,
-        25,
-        200);
-  }
-
   @Test
   void federatesDropAndDistantReturnKeepALocalEmergencyAndAmendment() {
     connectClusters(FederatedWorkload.FILTER);

@@ -2,7 +2,6 @@ package org.trackpicture.lab.simulator;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -71,18 +70,6 @@ final class FederationComparison extends FederatedClusters {
             }
           });
     }
-  }
-
-  @Override
-  ClusterLayout createLayout() {
-    return new ClusterLayout(
-        Collections.nCopies(4, LinkClass.LAN),
-        4,
-        1,
-        1,
-        ClusterLayout.DEFAULT_EXPIRY_MILLIS,
-        25,
-        200);
   }
 
   /** Runs the history, and returns the first difference with the requests before it, or null. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,12 @@ import org.trackpicture.core.wire.ByteWriter;
 /** Two federated clusters on satellite links. */
 @Execution(ExecutionMode.CONCURRENT)
 class FederationTest extends FederatedClusters {
+  @Override
+  ClusterLayout createLayout() {
+    return ClusterLayout.of(
+        Collections.nCopies(4, LinkClass.SATELLITE), ClusterLayout.DEFAULT_EXPIRY_MILLIS);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void randomFaultsBreakNoInvariant(long seed) {
