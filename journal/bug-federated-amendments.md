@@ -9,6 +9,9 @@ A clearing during an outage was lost if the origin had merged the track (FE27, w
 
 **Fix.** A tombstone states its amendments until it is collected. A clearing outranks only earlier amendments. The importing gateway indexes the hashes of its cluster's long ids.
 
-**Tests.** `FederatedImportTest.federatesAmendmentOutlivesADropInEitherCluster`, `federatesAmendmentReplacesAnEarlierLocalClearing`, `amendmentOfAHashedIdReturnsToItsOrigin` and `clearingOfADroppedImportCrossesInANewStream`.
+A lead of the same test showed that a merge of two imports took the amendment off the alias's track at its origin. The amendments and cancellations of a merged track now also cross under each alias that the federate reports.
+Exporting tombstones first let the amendment of a marked import pass to a third cluster once its origin had dropped it, so a retracted import's marking now holds back an amendment, and an amendment carries its track's marking.
+
+**Tests.** `FederatedExportTest.amendmentOfAMarkedImportStaysAfterItsOriginHasDroppedIt`, `FederatedImportTest.decisionsAboutAnImportThatIsAnAliasReachItsOrigin`, `FederatedImportTest.federatesAmendmentOutlivesADropInEitherCluster`, `federatesAmendmentReplacesAnEarlierLocalClearing`, `amendmentOfAHashedIdReturnsToItsOrigin` and `clearingOfADroppedImportCrossesInANewStream`.
 
 **Cost.** An amended tombstone takes a place in the exporter's quota. An owner of 0.4.0 computes the older view from the same facts, until it is upgraded.

@@ -11,7 +11,6 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.facts.Claim;
 import org.trackpicture.core.facts.DisplacedPositions;
-import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.facts.ExportedEvents;
 import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.facts.InheritedMarks;
@@ -98,12 +97,12 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     if (markings == null) {
       return retraction;
     }
-    if (!statement.isLive() || state.dropped()) {
-      return new ExportedTrack(state.id(), statement, null);
-    }
     Description values = statement.values();
-    if (!markings.isEmpty()) {
+    if (!markings.isEmpty() && statement.isSupported()) {
       values = values.withValue(Field.MARKING, Markings.parseMarkings(markings).formatMarkings());
+    }
+    if (!statement.isLive() || state.dropped()) {
+      return new ExportedTrack(state.id(), statement.withValues(values), null);
     }
     if (Markings.fromAttributes(ownAttributes).isExercise()
         || (values.exercise() == null && attributes.isExercise() && hasThirdExercise(facts))) {
@@ -112,17 +111,55 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     return addPosition(state, ownFacts, statement.withValues(values), filter);
   }
 
+  /** Returns the aliases of {@code state} that the federate has reported as tracks of their own. */
+  List<String> findImportedAliases(TrackState state) {
+    TrackFacts facts = state.attributes().facts().explicitFacts();
+    if (facts.merges().isEmpty() || state.attributes().findPrimaryId() != null) {
+      return List.of();
+    }
+    List<String> mergedIds = state.attributes().getMergedIds();
+    return facts.sources().stream()
+        .filter(source -> source.scope().cluster().equals(federate.name()))
+        .filter(
+            source ->
+                source.lastReportAtMillis() != 0
+                    || facts.events().stream()
+                        .anyMatch(
+                            event -> event.isAlert() && event.key().scope().equals(source.scope())))
+        .map(source -> source.scope().trackId())
+        .filter(mergedIds::contains)
+        .toList();
+  }
+
+  /**
+   * Returns the amendments and cancellations of {@code primary} under {@code aliasId}, because the
+   * federate does not know of the merge.
+   */
+  ExportedTrack selectAliasExport(String aliasId, TrackState primary) {
+    if (!findImportedAliases(primary).contains(aliasId)) {
+      return ExportedTrack.createRetraction(aliasId);
+    }
+    return new ExportedTrack(aliasId, selectExport(primary).statement().selectDecisions(), null);
+  }
+
   /** Returns the markings that the statement carries, or null if the track has an unlisted one. */
   private @Nullable Set<String> selectMarkings(
       TrackFacts facts, TrackView ownView, boolean dependsOnImports) {
     Set<String> carried = new HashSet<>();
+    // An operator can have learnt an amendment from an import that is now retracted.
+    boolean isOnlyFromSensors =
+        ownView.isLive()
+            && ownView.decisions().affiliation() == null
+            && ownView.decisions().label() == null;
     for (SourceFacts source : facts.sources()) {
       boolean isBehindValues =
           !source.scope().isFederated()
               || (dependsOnImports && !source.scope().cluster().equals(federate.name()));
       List<String> markings = findMarkings(source, facts);
       if (!federate.markings().containsAll(markings)
-          && (isBehindValues || !FederatedFacts.isRetracted(facts, source.scope()))) {
+          && (isBehindValues
+              || !isOnlyFromSensors
+              || !FederatedFacts.isRetracted(facts, source.scope()))) {
         return null;
       }
       if (isBehindValues && isShown(source, facts, ownView)) {
@@ -167,8 +204,7 @@ record ExportRules(Federate federate, ClusterSettings settings) {
         .anyMatch(
             alert ->
                 ownFacts.events().stream()
-                    .filter(
-                        event -> !event.isAlert() && event.key().type() != Event.Type.OPERATOR_DROP)
+                    .filter(Statement::isCancellation)
                     .anyMatch(event -> event.key().kind() == alert.key().kind()));
   }
 
@@ -230,12 +266,9 @@ record ExportRules(Federate federate, ClusterSettings settings) {
 
   /**
    * Returns the result of {@link #selectExport} for a {@code state} that differs only in its
-   * position from the one that gave {@code sent}.
+   * position, within the filter, from the one that gave {@code sent}.
    */
   ExportedTrack selectMove(TrackState state, ExportedTrack sent) {
-    if (!canExport(state)) {
-      return selectExport(state);
-    }
     return !sent.statement().isLive() || !isOwnPosition(state)
         ? sent
         : new ExportedTrack(state.id(), sent.statement(), getPosition(state));

@@ -31,7 +31,7 @@ final class Exporter {
 
   private static final int MAX_FRAME_BYTES = 16_384;
 
-  /** {@code state} is null for a tombstone that has been collected. */
+  /** {@code state} is null for a collected tombstone, and the primary's for an imported alias. */
   private record Unsent(@Nullable TrackState state, long changedAtMillis) {}
 
   /** {@code track} was computed from {@code state}. */
@@ -95,14 +95,24 @@ final class Exporter {
   }
 
   void onChanged(TrackState state) {
-    if (!unsentInitialStates.isEmpty()) {
-      unsentInitialStates.remove(state.id());
-    }
     addState(state, unsentChanges);
   }
 
   private void addState(TrackState state, Map<String, Unsent> ordinaryQueue) {
-    String id = state.id();
+    TrackState primary = state.dropped() ? cluster.findPrimary(state) : state;
+    queueTrack(
+        state.id(),
+        rules.findImportedAliases(primary).contains(state.id()) ? primary : state,
+        ordinaryQueue);
+    for (String aliasId : rules.findImportedAliases(state)) {
+      queueTrack(aliasId, state, ordinaryQueue);
+    }
+  }
+
+  private void queueTrack(String id, TrackState state, Map<String, Unsent> ordinaryQueue) {
+    if (!unsentInitialStates.isEmpty()) {
+      unsentInitialStates.remove(id);
+    }
     if (!sentById.containsKey(id) && !rules.canExport(state)) {
       reservedIds.remove(id);
       unsentAlerts.remove(id);
@@ -175,15 +185,14 @@ final class Exporter {
     }
   }
 
-  private void writeTrack(String id, @Nullable TrackState state, ByteWriter writer) {
+  private void writeTrack(String id, @Nullable TrackState queued, ByteWriter writer) {
     Sent sent = sentById.get(id);
+    // A merge outlasts the tombstone of its alias.
+    TrackState state =
+        queued == null && sent != null ? cluster.picture().findTrack(sent.state().id()) : queued;
     ExportedTrack previous = sent == null ? null : sent.track();
     ExportedTrack track =
-        state == null
-            ? ExportedTrack.createRetraction(id)
-            : sent != null && isMove(sent.state(), state)
-                ? rules.selectMove(state, sent.track())
-                : keepTime(rules.selectExport(state), state, sent);
+        state == null ? ExportedTrack.createRetraction(id) : selectTrack(id, state, sent);
     boolean isSupported = track.statement().isSupported();
     if (!reservedIds.remove(id)
         && sent == null
@@ -208,9 +217,19 @@ final class Exporter {
       return;
     }
     sentById.put(id, new Sent(number, track, state));
-    if (state.dropped()) {
+    if (state.dropped() || !state.id().equals(id)) {
       sentTombstoneIds.add(id);
     }
+  }
+
+  private ExportedTrack selectTrack(String id, TrackState state, @Nullable Sent sent) {
+    boolean isAlias = !state.id().equals(id);
+    if (sent != null && isMove(sent.state(), state) && rules.canExport(state)) {
+      return isAlias ? sent.track() : rules.selectMove(state, sent.track());
+    }
+    return isAlias
+        ? rules.selectAliasExport(id, state)
+        : keepTime(rules.selectExport(state), state, sent);
   }
 
   /**
@@ -229,7 +248,8 @@ final class Exporter {
   }
 
   private static boolean isMove(TrackState earlier, TrackState state) {
-    return !earlier.dropped()
+    return earlier.id().equals(state.id())
+        && !earlier.dropped()
         && !state.dropped()
         && state
             .attributes()

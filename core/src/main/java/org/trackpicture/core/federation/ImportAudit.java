@@ -120,16 +120,9 @@ final class ImportAudit {
             || (federate.isRevoked() && !Statement.RETRACTION.hasAmendmentsOf(held, scope)));
   }
 
-  /** Returns the track that takes the requests for {@code state}. */
-  TrackState findPrimary(TrackState state) {
-    String primaryId = state.attributes().findPrimaryId();
-    TrackState primary = primaryId == null ? null : cluster.picture().findTrack(primaryId);
-    return primary == null ? state : findPrimary(primary);
-  }
-
   /** The facts of an alias are at its primary. */
   TrackFacts findFacts(TrackState state) {
-    TrackState primary = findPrimary(state);
+    TrackState primary = cluster.findPrimary(state);
     return primary.id().equals(state.id())
         ? TrackFacts.deriveFacts(state, cluster.settings())
         : MergedFacts.extractAliasFacts(primary, state.id(), cluster.settings());

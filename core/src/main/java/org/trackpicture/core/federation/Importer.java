@@ -246,7 +246,7 @@ final class Importer {
       return true;
     }
     TrackFacts held = audit.findFacts(state);
-    return (!audit.findPrimary(state).dropped()
+    return (!cluster.findPrimary(state).dropped()
             || (entry.statement.isLive()
                 && FederatedFacts.isRetracted(held, Scope.ofSource(source))))
         && !entry.statement.isHeldIn(held, source);

@@ -10,6 +10,7 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.merge.AliasRouter;
 import org.trackpicture.core.replication.Dissemination;
+import org.trackpicture.core.track.TrackState;
 
 /** What a gateway uses of its own post. A federate reaches none of it directly. */
 public record LocalCluster(
@@ -22,4 +23,11 @@ public record LocalCluster(
     Supplier<Roster> roster,
     LongSupplier clusterTime,
     Dissemination picture,
-    AliasRouter router) {}
+    AliasRouter router) {
+  /** Returns the track that takes the requests for {@code state}. */
+  TrackState findPrimary(TrackState state) {
+    String primaryId = state.attributes().findPrimaryId();
+    TrackState primary = primaryId == null ? null : picture.findTrack(primaryId);
+    return primary == null ? state : findPrimary(primary);
+  }
+}

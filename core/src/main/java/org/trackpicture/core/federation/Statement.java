@@ -96,6 +96,26 @@ record Statement(
         .reduce(0, Math::max);
   }
 
+  /** Returns only its amendments and cancellations, with its marking. */
+  Statement selectDecisions() {
+    TrackFacts selected = decisions.selectEvents(Statement::isCancellation).withDrops(List.of());
+    return !isSupported || selected.equals(TrackFacts.NONE)
+        ? RETRACTION
+        : new Statement(
+            true,
+            false,
+            false,
+            Description.NONE.withValue(Field.MARKING, values.marking()),
+            selected);
+  }
+
+  /** Returns whether {@code event} can end another cluster's alert. */
+  static boolean isCancellation(Event event) {
+    return !event.isAlert()
+        && event.key().type() != Event.Type.OPERATOR_DROP
+        && event.key().kind() != null;
+  }
+
   Statement withValues(Description newValues) {
     return new Statement(isSupported, isReported, isWithdrawn, newValues, decisions);
   }

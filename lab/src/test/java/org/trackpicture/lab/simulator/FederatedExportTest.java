@@ -130,6 +130,28 @@ class FederatedExportTest extends FederatedClusters {
     assertThat(getLatitude(charlie, "icao:1")).isEqualTo(hasFix ? 0.01 : 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void amendmentOfAMarkedImportStaysAfterItsOriginHasDroppedIt(boolean isAmendedAtOrigin) {
+    SimulatedCluster charlie = addCluster("charlie");
+    connectClusters(TrackFilter.ALL);
+    setFilter(TrackFilter.ALL, List.of("SECRET"));
+    federateClusters(bravo, charlie, TrackFilter.ALL, Federate.Quota.DEFAULT);
+    saveReport(charlie, "icao:1", 0, FRIEND);
+    saveReport(alpha, "icao:1", 0, FRIEND.withValue(Field.MARKING, "SECRET"));
+    waitUntil(
+        () ->
+            isShown(bravo, "icao:1") && getAttributes(bravo, "icao:1").values().marking() != null);
+    amendAffiliation(bravo, "icao:1", Affiliation.HOSTILE);
+    if (isAmendedAtOrigin) amendAffiliation(alpha, "icao:1", Affiliation.SUSPECT);
+    scheduler.runForMillis(1_000);
+
+    dropTrack(alpha, "icao:1");
+    scheduler.runForMillis(5_000);
+
+    assertThat(showsAffiliation(charlie, "icao:1", Affiliation.FRIEND)).isTrue();
+  }
+
   @Test
   void labelStaysAfterItsSourceHasRetractedItsMarking() {
     connectClusters(TrackFilter.ALL);

@@ -187,6 +187,24 @@ class FederatedImportTest extends FederatedClusters {
   }
 
   @Test
+  void decisionsAboutAnImportThatIsAnAliasReachItsOrigin() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "p", 0, FRIEND);
+    saveReport(alpha, "q", 0, FRIEND);
+    saveReport(alpha, "q", 0, EMERGENCY);
+    waitUntil(() -> showsAlert(bravo, "alpha:q"));
+    amendAffiliation(bravo, "alpha:q", Affiliation.HOSTILE);
+    mergeTracks(bravo, "alpha:q", "alpha:p");
+    assertThat(showsAffiliation(alpha, "q", Affiliation.HOSTILE)).isTrue();
+
+    amendAffiliation(bravo, "alpha:p", Affiliation.NEUTRAL);
+    cancelAlert(bravo, "alpha:p", AlertKind.EMERGENCY);
+
+    waitUntil(() -> showsAffiliation(alpha, "q", Affiliation.NEUTRAL) && !showsAlert(alpha, "q"));
+    assertThat(getShownIds(alpha)).containsExactlyInAnyOrder("p", "q");
+  }
+
+  @Test
   void staleMarkOfAnAliasCrosses() {
     connectClusters(TrackFilter.ALL);
     saveReport(alpha, "p", 0, FRIEND);
