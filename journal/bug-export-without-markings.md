@@ -11,7 +11,7 @@ real there (FE12). Of two listed markings only one crossed. A label crossed once
 
 - A position crosses only if an own source of a present id has stated it. While a federate moves a track with an own alert, the owner keeps the last own position in an event that ends nothing, because 0.4.0 must read the facts.
   Sending the imported position once, as 0.4.0 did for a live alert, passed a new one on with each stream. Without an own position, the alert crosses without a fix.
-- A primary keeps the position of an alias that is reused or expires, and lost its marking with the alias's claims. `FederationModelTest` found that in 7 of 250 seeds, as a position that did not cross. The marking and the
+- A primary keeps the position of an alias that is reused or expires, and lost its marking with the alias's claims. `FederationModelTest` found that as a position that did not cross. The marking and the
   `exercise` now stay as long as that position.
 - A statement carries every marking, joined as in the other outputs. A manual entry also carries the marking and the `exercise` of a third cluster's import.
 - Claims about an earlier object mark nothing.
