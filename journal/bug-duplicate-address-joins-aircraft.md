@@ -10,6 +10,7 @@ target with a real address made a real emergency an exercise.
 **Fix.** `AsterixAddresses` gives the address to the first object. Another keeps its number's id, without an address claim, if its
 sensor marks the duplicate, if it is too far away, if callsigns or squawks differ, or if both numbers are still updated after 30
 s. Between sensors only the distance counts. Simulated addresses get the prefix `sim:`.
+A replay under an id prefix omits the address, by which it would merge with the live aircraft.
 
 **Rejected or failed.** A distance alone fails: the report's two aircraft were 5.6 km apart, and the public recording has one
 aircraft under two numbers at up to 7.4 km. The pairs that were examined there had equal squawks, and lasted for at most about 20

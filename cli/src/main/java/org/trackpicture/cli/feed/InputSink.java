@@ -1,5 +1,6 @@
 package org.trackpicture.cli.feed;
 
+import org.trackpicture.core.track.Field;
 import java.net.HttpURLConnection;
 import java.time.Instant;
 import java.util.HashSet;
@@ -317,9 +318,14 @@ final class InputSink implements FileSink {
   }
 
   private void enqueueReport(SensorReport report, long observedAtMillis, double replaySpeed) {
+    // With its address, a recorded aircraft would merge with the live one despite its prefix.
+    SensorReport submitted =
+        replay == null || idPrefix.isEmpty()
+            ? report
+            : report.withDescription(report.description().withValue(Field.ICAO_ADDRESS, null));
     submitter.submitReport(
         ClientReports.convertReport(
-            report, idPrefix + report.trackId(), observedAtMillis, replaySpeed));
+            submitted, idPrefix + report.trackId(), observedAtMillis, replaySpeed));
   }
 
   private void submitUndatedReportsAt(long recordedAtMillis) {

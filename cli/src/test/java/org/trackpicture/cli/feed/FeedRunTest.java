@@ -58,6 +58,7 @@ class FeedRunTest {
   private final List<Long> nameTimes = new CopyOnWriteArrayList<>();
   private volatile int unavailableAfterCount = -1;
   private final AtomicInteger unavailableCount = new AtomicInteger();
+  private String idPrefix = "";
   private long retryMillis = 30_000;
   private HttpServer server;
 
@@ -485,6 +486,16 @@ class FeedRunTest {
     assertThat(cancellationCount).hasValue(expectedCancellationCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', 10, true", "copy:, 0, true", "copy:, 10, false"})
+  void replayUnderAPrefixStatesNoAddress(String prefix, int speed, boolean hasAddress)
+      throws Exception {
+    idPrefix = prefix;
+    submitFiles(speed, writeFile("air.sbs", formatSbs("2026/05/01,10:00:00", 2)));
+
+    assertThat(savedReports).map(report -> report.has("icao_address")).containsExactly(hasAddress);
+  }
+
   private void answerName(HttpExchange exchange) throws IOException {
     nameTimes.add(Long.valueOf(exchange.getRequestHeaders().getFirst("Trackpicture-Decided-At")));
     answerSaved(exchange);
@@ -534,7 +545,7 @@ class FeedRunTest {
     FeedFileReader reader =
         new FeedFileReader(
             null, StandardCharsets.UTF_8, new TimeParser(ZoneOffset.UTC, null), ColumnMapping.NONE);
-    return new FeedRun(createClient(), retryMillis).submitFiles(List.of(files), reader, "", speed);
+    return new FeedRun(createClient(), retryMillis).submitFiles(List.of(files), reader, idPrefix, speed);
   }
 
   private List<Integer> getLatitudesByTime() {

@@ -45,6 +45,9 @@ class FeedRestartTest {
   private AuditLog auditLog;
   private int messageCount;
 
+  /** If not null, it reads every message, as without a restart. */
+  private FeedDecoder runningDecoder;
+
   @BeforeEach
   void startPost() throws IOException {
     post.fanOut.startThread(post);
@@ -91,6 +94,25 @@ class FeedRestartTest {
     assertThat(((Request.Withdrawal) post.requests.get(1)).alertKind())
         .isEqualTo(AlertKind.fromCotType(type));
     assertThat(getMarks("u").alerts()).isEmpty();
+  }
+
+  @Test
+  void runningFeedRaisesItsSignalAgainOnlyOnceThePictureLacksIt() {
+    String signal = "MSG,6,1,1,A1,1,,,,,,,,,,,,7700,0,-1,0,";
+    runningDecoder = FeedProtocol.SBS.createDecoder(TimeParser.DEFAULT, "");
+    sendMessage("first", FeedProtocol.SBS, signal);
+    sendMessage("first", FeedProtocol.SBS, signal);
+    assertThat(post.requests).hasSize(1);
+
+    post.submitRequests(
+            "other",
+            List.of(
+                Request.Withdrawal.createCancellation(
+                    AIRCRAFT_ID, "other", post.nowMillis, AlertKind.EMERGENCY)))
+        .join();
+    assertThat(getMarks(AIRCRAFT_ID).alerts()).isEmpty();
+    sendMessage("first", FeedProtocol.SBS, signal);
+    assertThat(getMarks(AIRCRAFT_ID).alerts()).hasSize(1);
   }
 
   @Test
@@ -163,7 +185,7 @@ class FeedRestartTest {
                 new PostMetrics(post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of())),
                 post.openRetryQueue(directory)),
             protocol,
-            protocol.createDecoder(TimeParser.DEFAULT, ""),
+            runningDecoder != null ? runningDecoder : protocol.createDecoder(TimeParser.DEFAULT, ""),
             new FeedSubmitter(
                 post.openRetryQueue(directory),
                 FakePost.SETTINGS.precision(),
