@@ -12,6 +12,7 @@ The end of an exercise needed a track with one source, and only CoT had it.
 **Fix.** A signal that the picture lacks, or shows as uncertain, is raised at once. Until it is shown, the interval doubles from 1
 s to 60 s. Each alert and end follows the last one by at least 1 ms, and an alert's receipt follows a removal's. A CoT or ASTERIX
 sender ends an exercise whenever the picture has its own claim.
+`feed` cannot read the picture, so on a pipe it repeats an alert every 5 s.
 
 `POST /v1/reports` raised a table's signal and never ended it (R17). A record that denies the signal now adds a cancellation, if the request or the picture has that
 source's alert (`SignalEndingsApiTest`).

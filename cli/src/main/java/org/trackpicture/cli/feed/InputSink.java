@@ -1,6 +1,5 @@
 package org.trackpicture.cli.feed;
 
-import org.trackpicture.core.track.Field;
 import java.net.HttpURLConnection;
 import java.time.Instant;
 import java.util.HashSet;
@@ -17,6 +16,7 @@ import org.trackpicture.client.ApiException;
 import org.trackpicture.client.SubmitResult;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.server.feed.DistressSignals;
@@ -245,6 +245,11 @@ final class InputSink implements FileSink {
     summary.countEvent(event);
   }
 
+  @Override
+  public boolean needsFrequentAlerts() {
+    return canBeLive;
+  }
+
   /** Submits the reports that still wait. */
   void finishInput() {
     submitInitialNames();
@@ -305,6 +310,11 @@ final class InputSink implements FileSink {
   }
 
   private final class SignalOutput implements DistressSignals.Output {
+    @Override
+    public boolean needsFrequentAlerts() {
+      return canBeLive;
+    }
+
     @Override
     public void onReport(SensorReport alert, boolean isDated) {
       enqueueReport(alert, alert.observedAtMillis(), 1);

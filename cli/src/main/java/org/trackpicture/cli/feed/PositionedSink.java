@@ -47,4 +47,9 @@ record PositionedSink(FeedSink sink, String position) implements FeedSink {
   public void onEvent(String event) {
     sink.onEvent(event);
   }
+
+  @Override
+  public boolean needsFrequentAlerts() {
+    return sink.needsFrequentAlerts();
+  }
 }

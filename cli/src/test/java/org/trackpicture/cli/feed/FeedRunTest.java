@@ -545,7 +545,8 @@ class FeedRunTest {
     FeedFileReader reader =
         new FeedFileReader(
             null, StandardCharsets.UTF_8, new TimeParser(ZoneOffset.UTC, null), ColumnMapping.NONE);
-    return new FeedRun(createClient(), retryMillis).submitFiles(List.of(files), reader, idPrefix, speed);
+    return new FeedRun(createClient(), retryMillis)
+        .submitFiles(List.of(files), reader, idPrefix, speed);
   }
 
   private List<Integer> getLatitudesByTime() {

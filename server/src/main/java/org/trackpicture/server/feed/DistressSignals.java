@@ -17,6 +17,9 @@ public final class DistressSignals {
   /** An alert is repeated so that it outlasts its validity while the signal continues. */
   private static final long REPEAT_INTERVAL_MILLIS = 60_000;
 
+  /** Bounds the time for which an unreadable picture can lack a continuing signal. */
+  private static final long FREQUENT_INTERVAL_MILLIS = 5_000;
+
   private static final long VALIDITY_MILLIS = Distress.VALIDITY_SECONDS * 1000L;
   private static final int MAX_TRACK_COUNT = 10_000;
 
@@ -49,6 +52,11 @@ public final class DistressSignals {
 
     /** Returns whether the picture is known to show no certain emergency of {@code trackId}. */
     default boolean lacksEmergency(String trackId) {
+      return false;
+    }
+
+    /** Returns whether the signals are live, but the picture cannot be read. */
+    default boolean needsFrequentAlerts() {
       return false;
     }
   }
@@ -104,12 +112,14 @@ public final class DistressSignals {
       boolean isMissing = sink.lacksEmergency(trackId);
       long ageMillis = Math.abs(timeMillis - state.alertedAtMillis());
       long pendingMillis = isMissing ? state.retryMillis() : 0;
-      if (ageMillis < (isMissing ? Math.max(1, pendingMillis) : REPEAT_INTERVAL_MILLIS)) {
+      long intervalMillis =
+          sink.needsFrequentAlerts() ? FREQUENT_INTERVAL_MILLIS : REPEAT_INTERVAL_MILLIS;
+      if (ageMillis < (isMissing ? Math.max(1, pendingMillis) : intervalMillis)) {
         statesByTrack.put(
             trackId, new State(active, timeMillis, state.alertedAtMillis(), pendingMillis));
         return true;
       }
-      raised = isMissing ? active : distress;
+      raised = ageMillis < REPEAT_INTERVAL_MILLIS ? active : distress;
       retryMillis = Math.max(MIN_RETRY_MILLIS, Math.min(2 * pendingMillis, REPEAT_INTERVAL_MILLIS));
     }
     long alertMillis = dateEvent(state, timeMillis);

@@ -178,6 +178,16 @@ class DistressSignalsTest {
         .containsExactly(0L, 5L, 6L, 8L, 12L, 20L);
   }
 
+  @Test
+  void signalIsRepeatedEveryFiveSecondsIfThePictureCannotBeRead() {
+    sbs.needsFrequentAlerts = true;
+    for (int second = 0; second <= 10; second++) {
+      sbs.decodeAt(second * 1_000L, createSquawkLine("7700,0,-1"));
+    }
+
+    assertThat(getSignals(sbs)).hasSize(3);
+  }
+
   private void sendStatus(int second, int status) {
     ais.decodeAt(second * 1_000L, createStatusSentence(second, status));
   }

@@ -185,7 +185,9 @@ class FeedRestartTest {
                 new PostMetrics(post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of())),
                 post.openRetryQueue(directory)),
             protocol,
-            runningDecoder != null ? runningDecoder : protocol.createDecoder(TimeParser.DEFAULT, ""),
+            runningDecoder != null
+                ? runningDecoder
+                : protocol.createDecoder(TimeParser.DEFAULT, ""),
             new FeedSubmitter(
                 post.openRetryQueue(directory),
                 FakePost.SETTINGS.precision(),

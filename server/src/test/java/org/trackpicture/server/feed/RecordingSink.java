@@ -18,6 +18,7 @@ final class RecordingSink implements FeedSink {
   final List<String> others = new ArrayList<>();
   final Map<String, LastPosition> alertPositionsById = new HashMap<>();
   boolean lacksEmergency;
+  boolean needsFrequentAlerts;
   private final FeedDecoder decoder;
 
   RecordingSink(FeedProtocol protocol) {
@@ -69,5 +70,10 @@ final class RecordingSink implements FeedSink {
   @Override
   public @Nullable LastPosition findAlertPosition(String trackId) {
     return alertPositionsById.get(trackId);
+  }
+
+  @Override
+  public boolean needsFrequentAlerts() {
+    return needsFrequentAlerts;
   }
 }
