@@ -19,7 +19,13 @@ final class MergeEndings {
   /** The ids of {@code ended} are different objects, so the track returns to its own position. */
   static TrackFacts separateObjects(TrackFacts facts, MergeState ended) {
     Predicate<String> isLeaving = id -> MergeTree.isInSubtree(facts, id, ended.aliasId());
-    TrackFacts separated = endMerges(facts, merge -> merge.hasIdsOf(ended));
+    // The copies of local decisions omit what a federate has decided about the merged track.
+    TrackFacts separated =
+        SharedDecisions.inheritValues(
+            endMerges(facts, merge -> merge.hasIdsOf(ended)),
+            MergeTree.getIds(facts).stream().filter(isLeaving).toList(),
+            SharedDecisions.selectFederatedValues(facts, List.of(""))
+                .selectSince(MergedFacts.getMergedAtMillis(facts, ended.aliasId())));
     Position shown = Objects.requireNonNull(facts.position());
     Position own =
         IdPositions.findLatest(
@@ -40,7 +46,9 @@ final class MergeEndings {
                 && !merge.aliasId().isEmpty()
                 && (merge.aliasId().equals(trackId) || merge.primaryId().equals(trackId));
     TrackFacts released = endMerges(facts, isOfId);
-    Decisions shown = SharedDecisions.selectValues(released, MergeTree.getIds(facts));
+    Decisions shown =
+        SharedDecisions.selectValues(released, MergeTree.getIds(facts))
+            .inheritFrom(TrackView.selectAmendments(facts).removeClearings());
     List<String> rootIds = new ArrayList<>(List.of(""));
     facts.merges().stream().filter(isOfId).forEach(merge -> rootIds.add(merge.aliasId()));
     for (String rootId : rootIds) {

@@ -128,11 +128,32 @@ final class SharedDecisions {
         .reduce(Decisions.NONE, Decisions::mergeAmendments);
   }
 
+  /** Returns the federates' values for {@code trackIds} that no local decision outranks. */
+  static Decisions selectFederatedValues(TrackFacts facts, List<String> trackIds) {
+    Decisions local = Decisions.NONE;
+    Decisions federated = Decisions.NONE;
+    for (Amendments amendments : facts.amendments()) {
+      Scope scope = amendments.scope();
+      if (trackIds.contains(scope.trackId()) && !scope.isFederated()) {
+        local = local.mergeAmendments(amendments.decisions());
+      } else if (trackIds.contains(scope.trackId()) && !FederatedFacts.isRetracted(facts, scope)) {
+        federated = federated.mergeAmendments(amendments.decisions());
+      }
+    }
+    Decisions shown = FederatedFacts.combineAmendments(local, federated).removeClearings();
+    return shown
+        .withOrigins(
+            local.affiliation() == null ? shown.affiliationOrigin() : Origin.NONE,
+            local.label() == null ? shown.labelOrigin() : Origin.NONE)
+        .selectSince(1);
+  }
+
   /**
    * Gives each of {@code trackIds} the values of {@code shown} that they would not show together.
    */
   static TrackFacts inheritValues(TrackFacts facts, List<String> trackIds, Decisions shown) {
-    Decisions held = selectValues(facts, trackIds);
+    Decisions held =
+        selectValues(facts, trackIds).inheritFrom(selectFederatedValues(facts, trackIds));
     TrackFacts result = facts;
     for (String trackId : trackIds) {
       Decisions own = findDecisions(facts, trackId);

@@ -1,6 +1,7 @@
 package org.trackpicture.lab.simulator;
 
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.TrackState;
 
@@ -24,12 +25,21 @@ final class DecisionNeverReversed implements Invariant {
             .decisions()
             .getLastAmendment()
             .isAfter(track.attributes().decisions().getLastAmendment())
-        && !MonotonicPicture.canEndMerge(
-            previous.attributes().getMerges(), track.attributes().getMerges())
+        && !(MonotonicPicture.canEndMerge(
+                previous.attributes().getMerges(), track.attributes().getMerges())
+            && getOwnAmendmentMillis(previous) <= getOwnAmendmentMillis(track))
         && !hidesClearing(previous, track)
         && !history.canBeExpired(previous.observation().time())) {
       throw createViolation(process + " shows " + track + " after " + previous);
     }
+  }
+
+  /** Returns the time of the last amendment of the track's own id, which no alias takes along. */
+  private static long getOwnAmendmentMillis(TrackState track) {
+    return track.attributes().facts().explicitFacts().amendments().stream()
+        .filter(amendments -> amendments.scope().equals(Scope.OWN))
+        .mapToLong(amendments -> amendments.decisions().getLastAmendment().decidedAtMillis())
+        .reduce(0, Math::max);
   }
 
   /** A merge shows the value of one id although the other's was cleared later. */

@@ -8,10 +8,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.facts.Amendments;
+import org.trackpicture.core.facts.Claim;
+import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.facts.SourceFacts;
+import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
@@ -22,6 +28,7 @@ import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
 
 /**
  * The cases that {@link TrackModelTest} leaves open: contradictions, feeds, validities and races.
@@ -286,6 +293,71 @@ class MergedIdsTest {
     assertSeparated();
     assertThat(getAttributes(primaryId).operatorLabel()).isEqualTo("BANDIT");
     assertThat(getAttributes(aliasId).operatorLabel()).isNull();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "late-decision-misses-alias", message = "label of the former alias")
+  void amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth() {
+    reportBoth(AIRCRAFT);
+    mergeTracks();
+    Request delayed =
+        new Request.Amendment(
+            primaryId, 0, script.workload.createOrigin(), false, null, true, "BANDIT");
+    submitDecision(aliasId, "");
+
+    submitRequest(delayed);
+
+    assertThat(getAttributes(aliasId).operatorLabel())
+        .as("label of the former alias")
+        .isEqualTo("BANDIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aliasKeepsAFederatesAmendmentOfTheMergedTrack(boolean isPrimaryReused) {
+    reportBoth(AIRCRAFT);
+    mergeTracks();
+    amendAtFederate(primaryId);
+
+    submitRequest(
+        isPrimaryReused
+            ? createReport(primaryId, AIRCRAFT, FAR_LATITUDE)
+                .withQuality(Quality.NONE.withNewTrack())
+            : createDecision(aliasId, ""));
+
+    assertSeparated();
+    assertThat(getAttributes(aliasId).operatorLabel()).isEqualTo("BANDIT");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "clearing-hides-federates-amendment",
+      message = "label of the merged track")
+  void earlierClearingOfThePrimaryLeavesAFederatesAmendmentOfTheAlias() {
+    reportBoth(AIRCRAFT);
+    amendAtFederate(aliasId);
+    amendLabel(primaryId, null);
+
+    mergeTracks();
+
+    assertThat(getAttributes(primaryId).operatorLabel())
+        .as("label of the merged track")
+        .isEqualTo("BANDIT");
+  }
+
+  private void amendAtFederate(String trackId) {
+    String source = Scope.FEDERATE_PREFIX + "bravo";
+    Scope scope = Scope.ofSource(source);
+    Decisions decisions =
+        new Decisions(null, Origin.NONE, "BANDIT", script.workload.createOrigin(), Origin.NONE);
+    List<Claim> claims = List.of(Claim.createClaim(Field.DOMAIN, Domain.UNKNOWN, getTimeMillis()));
+    submitRequest(
+        new Request.Facts(
+            trackId,
+            TrackFacts.NONE
+                .withSources(List.of(new SourceFacts(scope, source, 0, claims)))
+                .withAmendments(List.of(new Amendments(scope, decisions)))));
+    assertThat(getAttributes(trackId).operatorLabel()).isEqualTo("BANDIT");
   }
 
   @Test
