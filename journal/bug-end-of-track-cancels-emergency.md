@@ -23,3 +23,7 @@ cell.
 `DistressSignalsTest.cutOrUnknownValueDoesNotEndASignal`, `FeedRunTest.signalOfATableEndsWithALaterRecordThatDeniesIt`.
 
 **Cost.** An alert whose field is never sent again lasts for its validity.
+
+**A later fault.** Once `POST /v1/reports` could end signals too, NC3's script failed again: the API took the ordinary position that
+`feed` sends with the squawk 7700 for a denial. Only another squawk denies now
+(`SignalEndingsApiTest.ordinaryReportWithAnEmergencySquawkEndsNothing`).

@@ -32,7 +32,9 @@ final class SignalEndings {
 
   /** {@code hasState} says that the record has an emergency state or a navigational status. */
   void addRecord(int index, SensorReport report, boolean hasState) {
-    boolean hasSquawk = Distress.isStatedBySquawk(report.description().squawk());
+    // An ordinary report, such as those of the command feed, can repeat an emergency squawk.
+    String squawk = report.description().squawk();
+    boolean hasSquawk = Distress.isStatedBySquawk(squawk) && Distress.fromSquawk(squawk) == null;
     Distress stated = Distress.fromAlert(report);
     if (stated == null && !hasSquawk && !hasState) {
       return;

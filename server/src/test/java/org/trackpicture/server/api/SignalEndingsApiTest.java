@@ -36,6 +36,15 @@ class SignalEndingsApiTest extends ApiFixture {
   }
 
   @Test
+  void ordinaryReportWithAnEmergencySquawkEndsNothing() throws Exception {
+    submitReports(
+        formatRecord("7700", 10)
+            + formatRecord("7700", 0).replace("\"icao24\":\"", "\"track_id\":\"icao:"));
+
+    assertThat(post.requests).hasSize(2).allMatch(Request.Report.class::isInstance);
+  }
+
+  @Test
   void refusedRecordEndsNothing() throws Exception {
     post.refusalReason = RefusalReason.IMPLAUSIBLE;
     sendRequest("POST", "/v1/reports", formatRecord("7700", 10) + formatRecord("1234", 0));
