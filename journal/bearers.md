@@ -84,5 +84,4 @@ probes, judges its own bearers, and states the current one. That removed the tim
 - A jam of the uplink alone is found by comparing how many peers answer on each bearer. By calculation that takes 2.9 s instead of 1.5 s.
   The picture keeps arriving meanwhile.
 
-**Limits.** A bearer on which most peers answer stays in use, however much it loses. Profiles, retirement notices and the roster's first download use only
-the primary bearers.
+**Later.** A [lossy bearer](bug-lossy-bearer-stays-in-use.md) is now left too, and [control messages](bug-no-control-messages-on-backups.md) use every path.

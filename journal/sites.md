@@ -32,7 +32,7 @@ geostationary post would otherwise join two thirds of the groups, and delay them
 
 ## Not tested
 
-No site has run under load, and the random simulations have none. One manual run on five real posts cut off a site of two for 12 s: it saved
+No site has run under load. `SiteSimulation` has since added [random faults](bug-site-ends-its-epochs.md). One manual run on five real posts cut off a site of two for 12 s: it saved
 its home tracks with a lag of at most 289 ms, the majority refused them, and it showed one of them after the outage.
 One read at the other post of the site, just after a refused pool report, showed no local contact. That can be the delay of the exchange, and
 was not checked again.

@@ -3,11 +3,13 @@ package org.trackpicture.core.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.placement.PlannedCluster.Post;
 import org.trackpicture.core.placement.PlannedCluster.Shard;
+import org.trackpicture.testing.ExpectedFailure;
 
 class SecondStandbyTest {
   private static List<Integer> getGroup(Shard shard) {
@@ -79,6 +81,23 @@ class SecondStandbyTest {
           .map(postId -> cluster.posts.get(postId).failureDomain)
           .doesNotHaveDuplicates();
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "busy-shard-has-no-radio", message = "radios in the group")
+  void shardThatIsTooBusyForARadioAsItsFirstStandbyKeepsOneIfRadiosAreAQuorum() {
+    PlannedCluster cluster = new PlannedCluster();
+    cluster.standbyCount = 2;
+    cluster.addFastPosts(5, 300);
+    IntStream.range(0, 19).forEach(unused -> cluster.addRadio());
+    Shard busy = cluster.addPoolShard(300);
+
+    cluster.applyPlan();
+
+    assertThat(getGroup(busy))
+        .map(postId -> cluster.posts.get(postId).isRadio())
+        .as("radios in the group")
+        .containsExactly(false, false, true);
   }
 
   @Test

@@ -9,13 +9,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.cluster.Roster;
-import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Groups get the members that their cluster can give them, whatever happened before. */
+@Execution(ExecutionMode.CONCURRENT)
 class GroupRepairTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
@@ -44,24 +47,8 @@ class GroupRepairTest {
     ClusterLayout layout =
         ClusterLayout.of(
             Collections.nCopies(5, LinkClass.LAN), ClusterLayout.DEFAULT_EXPIRY_MILLIS);
-    List<RosterPost> posts =
-        layout.createRoster().posts().stream()
-            .map(
-                post ->
-                    new RosterPost(
-                        post.id(),
-                        post.name(),
-                        post.address(),
-                        post.publicKey(),
-                        post.linkKbps(),
-                        true,
-                        "domain" + post.id() / 2,
-                        List.of(),
-                        false))
-            .toList();
     SimulatedCluster cluster =
-        new SimulatedCluster(
-            layout, layout.createSettings(), new Roster(1, posts, List.of()), 1, null);
+        LoadedClusters.createWithFailureDomains(layout, post -> "domain" + post.id() / 2);
     cluster.getMachines().forEach(Machine::startProcess);
     cluster.scheduler.runForMillis(15_000);
     for (int count = 0; count < 5; count++) {
@@ -75,6 +62,45 @@ class GroupRepairTest {
     cluster.scheduler.runForMillis(10_000);
 
     assertThat(getGrants(cluster)).allSatisfy(grant -> assertThat(grant.getMembers()).hasSize(3));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "abandoned-vote", message = "time of the last unsaved report")
+  void proposedStandbyFinishesTheVoteOfItsLostOwner() {
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
+    long version = script.saveReport(script.owner).version();
+    List<Machine> slowVoters = script.others.subList(1, 3);
+    slowVoters.forEach(voter -> voter.disk.setStalled(true));
+    script.workload.startLoad(100);
+    script.runForMillis(5_000);
+    script.standby.crashProcess();
+    script.runForMillis(3_000);
+    script.owner.crashProcess();
+    assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
+
+    slowVoters.forEach(Machine::clearFaults);
+
+    assertThat(script.saveReport(script.others.get(0)).version()).isGreaterThan(version);
+    assertThat(script.getGrant().generation()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "lagging-radio-as-only-standby", message = "stall in ms")
+  void radioThatHasJustReturnedBecomesTheOnlyStandbyInTime() {
+    LoadedCluster loaded =
+        new LoadedCluster(
+            List.of(SATELLITE, SATELLITE, RADIO), Precision.STANDARD, 30_000, 3_000, 1);
+    loaded.runForMillis(1_000);
+    loaded.cluster.network.addCut(SimulatedNetwork.Cut.createPartition(List.of(2)));
+    loaded.runForMillis(12_000);
+    loaded.cluster.network.removeAllCuts();
+    loaded.runForMillis(1_000);
+    loaded.cluster.getMachine(0).crashProcess();
+
+    assertThat(
+            StallMeter.measureMaxStallMillis(loaded.cluster, loaded.cluster.getMachine(1), 6_000))
+        .as("stall in ms")
+        .isLessThanOrEqualTo(5_000);
   }
 
   @Test

@@ -11,8 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.cluster.Roster;
-import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.lab.history.Limits;
 
@@ -60,24 +58,9 @@ class InterimStandbyTest {
         ClusterLayout.of(
             LoadedClusters.createLinks(LinkClass.SATELLITE, FAST_COUNT, radioCount),
             ClusterLayout.DEFAULT_EXPIRY_MILLIS);
-    List<RosterPost> posts =
-        layout.createRoster().posts().stream()
-            .map(
-                post ->
-                    new RosterPost(
-                        post.id(),
-                        post.name(),
-                        post.address(),
-                        post.publicKey(),
-                        post.linkKbps(),
-                        true,
-                        sharesDomain && post.id() < FAST_COUNT ? "shared" : post.name(),
-                        List.of(),
-                        false))
-            .toList();
     SimulatedCluster cluster =
-        new SimulatedCluster(
-            layout, layout.createSettings(), new Roster(1, posts, List.of()), 1, null);
+        LoadedClusters.createWithFailureDomains(
+            layout, post -> sharesDomain && post.id() < FAST_COUNT ? "shared" : post.name());
     Workload workload = new Workload(cluster);
     new Convergence(cluster, workload, cluster.getMachines()).requireConvergence();
     SplittableRandom random = new SplittableRandom(1);

@@ -28,23 +28,10 @@ final class LivenessTest {
         .isEmpty();
   }
 
+  /** The first seeds have each kind of fault, and the others cut off the site in one direction. */
   @ParameterizedTest
-  @EnumSource
-  void everyShardKeepsSavingWithASiteAndBackupBearers(SiteSimulation.Fault fault) {
-    assertThat(
-            LongStream.range(0, 2)
-                .mapToObj(
-                    index ->
-                        SiteSimulation.runSeed(
-                            index * SiteSimulation.Fault.values().length + fault.ordinal(), null))
-                .filter(outcome -> outcome.failure() != null)
-                .map(Simulation.Outcome::describeFailure))
-        .isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {70, 86, 120})
-  void siteThatIsCutOffInOneDirectionStopsNoShard(long seed) {
+  @ValueSource(longs = {0, 1, 2, 3, 4, 70, 86, 120})
+  void everyShardKeepsSavingWithASiteAndBackupBearers(long seed) {
     assertThat(SiteSimulation.runSeed(seed, null).failure()).isNull();
   }
 

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.lab.history.Limits;
 
@@ -53,5 +56,27 @@ final class LoadedClusters {
           .as("%s in ms with seed %d", name, seed)
           .isLessThanOrEqualTo(limitMillis);
     }
+  }
+
+  /** Returns a cluster whose posts have not started. */
+  static SimulatedCluster createWithFailureDomains(
+      ClusterLayout layout, Function<RosterPost, String> domainSelector) {
+    List<RosterPost> posts =
+        layout.createRoster().posts().stream()
+            .map(
+                post ->
+                    new RosterPost(
+                        post.id(),
+                        post.name(),
+                        post.address(),
+                        post.publicKey(),
+                        post.linkKbps(),
+                        true,
+                        domainSelector.apply(post),
+                        List.of(),
+                        false))
+            .toList();
+    return new SimulatedCluster(
+        layout, layout.createSettings(), new Roster(1, posts, List.of()), 1, null);
   }
 }

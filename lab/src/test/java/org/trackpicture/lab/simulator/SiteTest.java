@@ -162,6 +162,20 @@ class SiteTest {
     homeShards.forEach(shard -> assertSavedAndShown(outsider, shard, site.subList(1, 3)));
   }
 
+  /** The two that remain see the same as after a crash of the third, so they cannot continue. */
+  @Test
+  void memberThatLeavesItsSiteForTheQuorumTakesItsGroupsAlong() {
+    startCluster("SSS");
+    script.isolateMachines(site.get(1), site.get(2));
+    script.runForMillis(15_000);
+
+    for (int shard : homeShards) {
+      assertSavedAndShown(outsider, shard, List.of(site.get(0)));
+      assertThat(submitReport(site.get(1), shard))
+          .isInstanceOfAny(Result.Refused.class, Result.Unknown.class);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"SS", "SSS", "SSSS"})
   void groupsStayInTheSiteWhileItHasTwoPostsAndReturnToIt(String siteLinks) {
