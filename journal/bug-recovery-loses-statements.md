@@ -22,6 +22,9 @@ keeps showing its own state until then. After a fence, members that are not ahea
 **What failed.** At first, every log that had taken no part in a recovery from disks was resubmitted. That brought back the unsaved end
 of a deposed owner's log, which `DiscardedUpdateTest` forbids. The grant now records the position of the resumed log.
 
+After a restore of five real posts with 40,000 tracks of two sensors, the members at first resubmitted all their hidden facts at once. Nothing was lost, but no
+probe report was saved for 36 s, on a machine with a load of 280 on 32 cores. A post now has at most 200 such requests pending.
+
 **What cannot be fixed in R77.** Take a power loss at time T, and a cluster that ran on and then got images of time T on every
 surviving disk. The bytes are the same, the first must resume, and the second lacks updates. `resumed_from_disks` names T, and
 `CopiedDisksTest.startFromDisksNamesTheLastSavedTime` runs both. Waiting for the third member, or distrusting a read-only bundle, would stop

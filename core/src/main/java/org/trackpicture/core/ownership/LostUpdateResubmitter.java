@@ -34,6 +34,9 @@ final class LostUpdateResubmitter {
   /** Checking this many states takes about 5 ms. */
   private static final int MAX_STATES_PER_CHECK = 10_000;
 
+  /** After a restore every member resubmits all hidden facts, which must not displace reports. */
+  private static final int MAX_PENDING_COUNT = 200;
+
   /**
    * The body of {@link RecordType#PENDING_RESTORATIONS}.
    *
@@ -207,6 +210,10 @@ final class LostUpdateResubmitter {
         count--) {
       Iterator<Request.Restoration> oldest = resubmission.states.iterator();
       Request.Restoration state = oldest.next();
+      if (dissemination.getRestorationTracker().getPendingCount() >= MAX_PENDING_COUNT
+          && Restorations.hasHiddenFacts(state, settings)) {
+        return;
+      }
       oldest.remove();
       if (dissemination.getRestorationTracker().needsRestoration(state)) {
         resubmission.states.add(state);

@@ -509,10 +509,12 @@ public final class Post {
   }
 
   private void resubmitRequest(Request request) {
+    dissemination.getRestorationTracker().recordSubmission();
     ingress.submitRequests(
         List.of(request),
         results -> {
           counters.incrementCounter("resubmitted_requests");
+          dissemination.getRestorationTracker().recordResult(clock.getMonotonicMillis());
           if (request instanceof Request.Restoration restoration
               && (results.get(0) instanceof Result.Saved
                   || results.get(0) instanceof Result.Superseded)) {

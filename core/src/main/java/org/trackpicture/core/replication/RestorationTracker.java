@@ -29,6 +29,9 @@ public final class RestorationTracker {
   private final Replica replica;
   private final Map<AnswerKey, Long> answeredAtMillisByState = new LinkedHashMap<>();
 
+  private int pendingCount;
+  private long lastResultMillis;
+
   RestorationTracker(ClusterSettings settings, ClusterView view, Replica replica) {
     this.settings = settings;
     this.view = view;
@@ -73,6 +76,21 @@ public final class RestorationTracker {
         && Generations.moveToGeneration(previous.version(), grant.generation()) <= state.version();
   }
 
+  public void recordSubmission() {
+    pendingCount++;
+  }
+
+  /** Call it once for each {@link #recordSubmission}, whatever the result. */
+  public void recordResult(long nowMillis) {
+    pendingCount--;
+    lastResultMillis = nowMillis;
+  }
+
+  /** Returns the number of submitted restorations that have no result yet. */
+  public int getPendingCount() {
+    return pendingCount;
+  }
+
   /** Records that {@code restoration} was answered as saved or superseded. */
   public void recordAnswer(Request.Restoration restoration, long nowMillis) {
     answeredAtMillisByState.putIfAbsent(createKey(restoration), nowMillis);
@@ -101,7 +119,11 @@ public final class RestorationTracker {
     return replica.getShard(replica.getShardOf(restoration.state(), null));
   }
 
+  /** A slow link can need minutes until it checks a state again, so answers outlast all results. */
   void removeOldAnswers(long nowMillis) {
+    if (nowMillis - lastResultMillis <= TimeBase.CONVERGENCE_BOUND_MILLIS) {
+      return;
+    }
     Iterator<Long> times = answeredAtMillisByState.values().iterator();
     while (times.hasNext() && nowMillis - times.next() > TimeBase.CONVERGENCE_BOUND_MILLIS) {
       times.remove();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.trackpicture.core.post.AdminCommand;
@@ -138,6 +139,31 @@ class RecoveryPropertyTest {
     Histories.restoreCluster(script, restoredMachines.get(0));
 
     assertStatementsAreShown(machines);
+  }
+
+  @Test
+  void hiddenFactsOfManyTracksAreResubmittedGradually() {
+    startCluster(5, 2);
+    List<Request> reports =
+        script.saveTracks(script.owner, 1_000).stream()
+            .map(trackId -> createReport(trackId, "iff", -30_000, Description.NONE))
+            .toList();
+    script.cluster.submitRequests(script.owner, reports);
+    script.runForMillis(5_000);
+    script.cluster.history.setLossPermitted(true);
+    script.cluster.executeAdminCommand(script.owner, new AdminCommand.Restore(List.of(), false));
+
+    long count = 0;
+    for (int step = 0; step < 120; step++) {
+      script.runForMillis(250);
+      long previousCount = count;
+      count =
+          ScriptedCluster.getStatus(script.standby)
+              .counters()
+              .getOrDefault("resubmitted_requests", 0L);
+      assertThat(count - previousCount).isLessThanOrEqualTo(400);
+    }
+    assertThat(count).isBetween(1_000L, 1_500L);
   }
 
   private void startCluster(int postCount, long seed) {
