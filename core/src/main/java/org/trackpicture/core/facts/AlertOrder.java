@@ -28,13 +28,22 @@ final class AlertOrder {
   private record Removal(Event event, int kindMask) {}
 
   private final TrackFacts facts;
+
+  /** Whether a {@link Event.Reach#LEGACY} cancellation covers the alerts of other clusters. */
+  private final boolean extendsLegacyReach;
+
   private final List<Event> alerts = new ArrayList<>();
 
   /** In the order of their stated times. */
   private final List<Removal> removals = new ArrayList<>();
 
   AlertOrder(TrackFacts facts) {
+    this(facts, false);
+  }
+
+  AlertOrder(TrackFacts facts, boolean extendsLegacyReach) {
     this.facts = facts;
+    this.extendsLegacyReach = extendsLegacyReach;
     facts.events().stream().filter(Event::isAlert).forEach(alerts::add);
     for (Event event : facts.events()) {
       if (!event.isAlert()
@@ -241,13 +250,17 @@ final class AlertOrder {
         : State.ACTIVE;
   }
 
-  /** A cancellation that names its kind covers the alerts of every cluster. */
+  /**
+   * A cancellation that names its kind covers the alerts of every cluster. For one of version 7,
+   * see {@link LegacyRules#markCancelledAlerts}.
+   */
   private boolean coversScope(Event removal, Scope scope) {
     Event.Key key = removal.key();
     return key.scope().equals(scope)
         || (key.scope().cluster().equals(scope.cluster())
             ? key.type() != Event.Type.DROP && coversId(removal, scope)
             : key.kind() != null
+                && (extendsLegacyReach || removal.getReach() != Event.Reach.LEGACY)
                 && MergeTree.getConnectedAtMillis(facts, key.scope().trackId(), scope.trackId())
                     <= removal.getDecidedAtMillis());
   }

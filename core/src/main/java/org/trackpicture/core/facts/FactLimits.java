@@ -27,7 +27,7 @@ public final class FactLimits {
   public static TrackFacts limitFacts(TrackFacts unlimited, ClusterSettings settings) {
     TrackFacts facts =
         SharedDecisions.confineClearings(MergedFacts.removeSeparated(limitMerges(unlimited)));
-    facts = InheritedMarks.keepMarks(unlimited, facts, settings);
+    facts = LegacyRules.markCancelledAlerts(InheritedMarks.keepMarks(unlimited, facts, settings));
     // A tombstone keeps its last values.
     if (!facts.drops().isEmpty() && TrackView.computeView(facts, settings).isLive()) {
       facts = IdReuse.removeEarlierClaims(facts);

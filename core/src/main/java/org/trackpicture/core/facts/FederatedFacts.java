@@ -15,6 +15,12 @@ import org.trackpicture.core.track.Origin;
  * <em>retraction</em>: it suspends all facts of the scope until that source states a later one.
  */
 public final class FederatedFacts {
+  /**
+   * An empty entry, in a scope that no federate can have. An owner stores it from cluster version 8
+   * on. Without it, a local clearing outranks even later amendments, as in release 0.4.0.
+   */
+  private static final Amendments ORDER_MARK = new Amendments(new Scope(":", ""), Decisions.NONE);
+
   private FederatedFacts() {}
 
   public static boolean hasFederate(TrackFacts facts) {
@@ -87,16 +93,29 @@ public final class FederatedFacts {
   }
 
   /**
-   * A value that a local operator has set outranks every federate's, and a clearing earlier ones.
+   * A value that a local operator has set outranks every federate's. With {@link #ORDER_MARK} in
+   * {@code facts}, a clearing outranks only earlier ones.
    */
-  static Decisions combineAmendments(Decisions local, Decisions federated) {
-    return federated.equals(Decisions.NONE)
-        ? local
-        : local
-            .withOrigins(
-                local.affiliation() == null ? Origin.NONE : local.affiliationOrigin(),
-                local.label() == null ? Origin.NONE : local.labelOrigin())
-            .inheritFrom(local.mergeAmendments(federated));
+  static Decisions combineAmendments(Decisions local, Decisions federated, TrackFacts facts) {
+    if (federated.equals(Decisions.NONE)) {
+      return local;
+    }
+    Decisions outranking =
+        facts.amendments().contains(ORDER_MARK)
+            ? local.removeClearings()
+            : local.removeOwnersClearing();
+    return outranking.inheritFrom(local.mergeAmendments(federated));
+  }
+
+  /** Adds {@link #ORDER_MARK} if that changes the view of {@code facts}. */
+  static TrackFacts addOrderMark(TrackFacts facts) {
+    if (facts.amendments().size() < 2) {
+      return facts;
+    }
+    TrackFacts marked = facts.joinFacts(TrackFacts.NONE.withAmendments(List.of(ORDER_MARK)));
+    return TrackView.selectAmendments(marked).equals(TrackView.selectAmendments(facts))
+        ? facts
+        : marked;
   }
 
   /**
@@ -128,9 +147,10 @@ public final class FederatedFacts {
         scope -> !scope.isFederated() && MergedFacts.isMerged(facts, scope.trackId());
     Predicate<Scope> isFromFederate =
         scope -> scope.cluster().equals(federateName) && isInherited(facts, scope);
+    Predicate<Scope> isAmending = isOwn.or(isFromFederate).or(ORDER_MARK.scope()::equals);
     return MergedFacts.selectScopes(facts, isOwn)
         .withPosition(null)
-        .withAmendments(MergedFacts.selectScopes(facts, isOwn.or(isFromFederate)).amendments());
+        .withAmendments(MergedFacts.selectScopes(facts, isAmending).amendments());
   }
 
   /** Returns the time up to which the claims of {@code scope} are those of an earlier object. */

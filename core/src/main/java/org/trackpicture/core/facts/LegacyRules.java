@@ -1,5 +1,6 @@
 package org.trackpicture.core.facts;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +44,20 @@ public final class LegacyRules {
       converted = converted.joinEvent(event.isAlert() ? event : event.withContentHash(0));
     }
     return converted;
+  }
+
+  /**
+   * Marks each alert that another cluster's {@link Event.Reach#LEGACY} cancellation ends. In the
+   * view, such a cancellation covers only its own cluster, and release 0.4.0 reads the mark.
+   */
+  static TrackFacts markCancelledAlerts(TrackFacts facts) {
+    if (facts.events().isEmpty()
+        || facts.events().stream().noneMatch(event -> event.key().scope().isFederated())) {
+      return facts;
+    }
+    List<Event> cancelledAlerts = new ArrayList<>(new AlertOrder(facts).getLiveAlerts());
+    cancelledAlerts.removeAll(new AlertOrder(facts, true).getLiveAlerts());
+    return facts.mapEvents(event -> cancelledAlerts.contains(event) ? event.toExpired() : event);
   }
 
   /** An observation time never falls, so an earlier position becomes undated. */

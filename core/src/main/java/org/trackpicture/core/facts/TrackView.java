@@ -132,7 +132,7 @@ public record TrackView(
         federated = federated.mergeAmendments(amendments.decisions());
       }
     }
-    return FederatedFacts.combineAmendments(local, federated);
+    return FederatedFacts.combineAmendments(local, federated, facts);
   }
 
   private static Origin findDropOrigin(TrackFacts facts) {

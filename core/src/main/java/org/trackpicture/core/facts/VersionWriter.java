@@ -77,6 +77,8 @@ final class VersionWriter {
     }
     if (admission.isLegacy()) {
       facts = LegacyRules.convertFacts(held == null ? facts : LegacyRules.keepTime(facts, held));
+    } else {
+      facts = FederatedFacts.addOrderMark(facts);
     }
     return FactLimits.limitFacts(facts, settings);
   }

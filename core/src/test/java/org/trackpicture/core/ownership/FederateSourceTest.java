@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.facts.Amendments;
 import org.trackpicture.core.facts.Claim;
 import org.trackpicture.core.facts.Drop;
+import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.Restorations;
@@ -137,6 +141,50 @@ class FederateSourceTest extends SequencedTrack {
     submitRequest(lost);
 
     assertThat(getAttributes().isAlert()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancellationOfVersion7EndsAnotherClustersAlertByAMark(boolean isAlertImported) {
+    getSequencer().setEpoch(1, ClusterVersions.FIRST);
+    submitRequest(createReport(1));
+    TrackFacts statement = createStatement(createAlert(2, FEDERATE), 10);
+    if (isAlertImported) submitFacts(statement);
+    else submitRequest(createAlert(2, SENSOR));
+    List<Event> alerts = getFacts().events();
+    Request cancellation = createCancellation(3, isAlertImported ? SENSOR : FEDERATE);
+
+    if (isAlertImported) submitRequest(cancellation);
+    else submitFacts(statement.withEvents(RequestFacts.createFacts(cancellation, SETTINGS).events()));
+
+    assertThat(getAttributes().isAlert()).isFalse();
+    assertThat(getFacts().selectEvents(Event::isAlert).events())
+        .containsExactly(alerts.get(0).toExpired());
+    // Release 0.4.0 shows the alert for these facts.
+    TrackFacts unmarked = getFacts().selectEvents(event -> !event.isAlert()).joinEvent(alerts.get(0));
+    assertThat(TrackView.computeView(unmarked, SETTINGS).alerts()).hasSize(1);
+  }
+
+  @Test
+  void localClearingOutranksAFederatesLaterAmendmentUntilVersion8() {
+    getSequencer().setEpoch(1, ClusterVersions.FIRST);
+    submitRequest(createImport(1));
+    submitRequest(createAmendment(3, null));
+    Decisions renamed = Decisions.fromAmendment(createAmendment(4, "RENAMED"));
+    List<Amendments> amendments = List.of(new Amendments(SCOPE, renamed));
+    submitFacts(createStatement(createImport(4), 10).withAmendments(amendments));
+    assertThat(getAttributes().getShownLabel()).isEmpty();
+    assertThat(getFacts().amendments())
+        .extracting(Amendments::scope)
+        .containsExactlyInAnyOrder(Scope.OWN, SCOPE);
+
+    getSequencer().setEpoch(2, ClusterVersions.V8);
+    submitRequest(createReport(5));
+    assertThat(getAttributes().getShownLabel()).isEqualTo("RENAMED");
+
+    recoverFromReplica(getState());
+    submitRequest(createAmendment(2, "BEFORE THE CLEARING"));
+    assertThat(getAttributes().getShownLabel()).isEqualTo("RENAMED");
   }
 
   private static TrackFacts createStatement(Request.Report report, double seconds) {
