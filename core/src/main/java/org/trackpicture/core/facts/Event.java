@@ -211,6 +211,10 @@ public record Event(
     return withKey(new Key(key.scope, key.type, key.kind, key.statedAtMillis, contentHash));
   }
 
+  Event withoutKind() {
+    return withKey(new Key(key.scope, key.type, null, key.statedAtMillis, key.contentHash));
+  }
+
   private Event withKey(Key newKey) {
     return new Event(newKey, sources, receipts, untilMillis, isExpired, content);
   }

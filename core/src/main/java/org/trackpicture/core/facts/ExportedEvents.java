@@ -14,6 +14,25 @@ public final class ExportedEvents {
   }
 
   /**
+   * Removes the kind from each cancellation that did not concern {@code trackId}, which is empty
+   * for the primary. It then ends only its own sources' alerts, and none of another cluster.
+   */
+  public static TrackFacts confineCancellations(TrackFacts facts, String trackId) {
+    TrackFacts confined = facts;
+    for (Event event : facts.events()) {
+      Event.Key key = event.key();
+      if (!event.isAlert()
+          && key.type() != Event.Type.OPERATOR_DROP
+          && key.kind() != null
+          && MergeTree.getConnectedAtMillis(facts, key.scope().trackId(), trackId)
+              > event.getDecidedAtMillis()) {
+        confined = confined.selectEvents(other -> !other.equals(event)).joinEvent(event.withoutKind());
+      }
+    }
+    return confined;
+  }
+
+  /**
    * Returns the events of {@code ownFacts} as those of one id, without a removal that would then
    * end or question one of the {@code shown} alerts.
    *

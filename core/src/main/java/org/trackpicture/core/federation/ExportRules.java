@@ -54,6 +54,11 @@ record ExportRules(Federate federate, ClusterSettings settings) {
 
   /** Returns all that is sent for {@code state}. */
   ExportedTrack selectExport(TrackState state) {
+    return selectExport(state, "");
+  }
+
+  /** {@code aliasId} is the id under which the cancellations cross, or empty for the primary. */
+  private ExportedTrack selectExport(TrackState state, String aliasId) {
     ExportedTrack retraction = ExportedTrack.createRetraction(state.id());
     TrackFilter filter = federate.filter();
     Attributes attributes = state.attributes();
@@ -81,6 +86,7 @@ record ExportRules(Federate federate, ClusterSettings settings) {
             state, ownFacts.sources().isEmpty() ? attributes : ownAttributes, filter)) {
       return retraction;
     }
+    ownFacts = ExportedEvents.confineCancellations(ownFacts, aliasId);
     Statement statement = Statement.fromFacts(ownFacts, ownView, state.isExpired());
     if (!statement.isSupported() && state.isExpired()) {
       return retraction;
@@ -139,7 +145,7 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     if (!findImportedAliases(primary).contains(aliasId)) {
       return ExportedTrack.createRetraction(aliasId);
     }
-    return new ExportedTrack(aliasId, selectExport(primary).statement().selectDecisions(), null);
+    return new ExportedTrack(aliasId, selectExport(primary, aliasId).statement().selectDecisions(), null);
   }
 
   /** Returns the markings that the statement carries, or null if the track has an unlisted one. */

@@ -20,6 +20,7 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** No value leaves without its markings, and none of a third cluster. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -163,6 +164,34 @@ class FederatedExportTest extends FederatedClusters {
 
     waitUntil(() -> isShown(bravo, "alpha:unit"));
     assertThat(getAttributes(bravo, "alpha:unit").label()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "changed-marking-releases-values", message = "imported label")
+  void labelIsWithheldAfterItsSourceHasChangedToAListedMarking() {
+    connectClusters(TrackFilter.ALL);
+    setFilter(TrackFilter.ALL, List.of("releasable"));
+    saveReport(
+        alpha, "unit", 0, FRIEND.withValue(Field.MARKING, "SECRET").withValue(Field.LABEL, "HQ"));
+    scheduler.runForMillis(1_000);
+
+    saveReport(alpha, "unit", 0, Description.NONE.withValue(Field.MARKING, "releasable"));
+
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    assertThat(getAttributes(bravo, "alpha:unit").label()).as("imported label").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "changed-marking-releases-values", message = "imported alerts")
+  void alertIsWithheldAfterItsSourceHasRetractedItsMarking() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "unit", 0, EMERGENCY.withValue(Field.MARKING, "SECRET"));
+    scheduler.runForMillis(1_000);
+
+    saveReport(alpha, "unit", 0, FRIEND.withValue(Field.MARKING, ""));
+
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
+    assertThat(getAttributes(bravo, "alpha:unit").alerts()).as("imported alerts").isEmpty();
   }
 
   @Test

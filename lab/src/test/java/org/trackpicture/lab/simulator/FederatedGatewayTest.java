@@ -10,9 +10,11 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Pauses and losses of gateways, and changes of the quota. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -50,6 +52,27 @@ class FederatedGatewayTest extends FederatedClusters {
     scheduler.runForMillis(10_000);
 
     assertThat(getShownIds(bravo)).containsExactlyInAnyOrderElementsOf(importedIds);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "failover-swaps-imports-at-quota", message = "imports after the failover")
+  void failoverAtAFullQuotaKeepsTracksThatPassedTheFilterFirst() {
+    connectClusters(TrackFilter.ALL, new Federate.Quota(20, 1_000));
+    saveReport(alpha, "old", 0, FRIEND.withValue(Field.MARKING, "SECRET"));
+    scheduler.runForMillis(2_000);
+    submitReports("", 0, 20);
+    waitUntil(() -> getShownIds(bravo).size() == 20);
+    List<String> importedIds = getShownIds(bravo);
+    saveReport(alpha, "old", 0, FRIEND.withValue(Field.MARKING, ""));
+    scheduler.runForMillis(2_000);
+    assertThat(getShownIds(bravo)).containsExactlyInAnyOrderElementsOf(importedIds);
+
+    bravo.getMachine(getStatus(bravo).gatewayId()).crashProcess();
+    scheduler.runForMillis(10_000);
+
+    assertThat(getShownIds(bravo))
+        .as("imports after the failover")
+        .containsExactlyInAnyOrderElementsOf(importedIds);
   }
 
   @Test

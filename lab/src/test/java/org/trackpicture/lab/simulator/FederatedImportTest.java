@@ -18,6 +18,7 @@ import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** A federate changes only its own contribution, and that equals its statement. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -186,6 +187,29 @@ class FederatedImportTest extends FederatedClusters {
     waitUntil(() -> showsAffiliation(alpha, longId, Affiliation.HOSTILE));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancellationBeforeAMergeEndsNoAlertOfTheOtherId(boolean isImportTheAlias) {
+    connectClusters(TrackFilter.ALL);
+    saveReport(bravo, "icao:1", 0, FRIEND);
+    saveReport(bravo, "icao:1", 0, EMERGENCY);
+    waitUntil(() -> showsAlert(alpha, "icao:1"));
+    scheduler.runForMillis(1_000);
+    saveReport(alpha, "icao:1", 0, FRIEND);
+    saveReport(alpha, "q", 0, FRIEND);
+    saveReport(alpha, "q", 0, EMERGENCY);
+    cancelAlert(alpha, "q", AlertKind.EMERGENCY);
+    scheduler.runForMillis(2_000);
+    String primaryId = isImportTheAlias ? "q" : "icao:1";
+
+    mergeTracks(alpha, isImportTheAlias ? "icao:1" : "q", primaryId);
+
+    assertThat(showsAlert(bravo, "icao:1")).isTrue();
+    assertThat(showsAlert(alpha, primaryId)).isTrue();
+    cancelAlert(alpha, primaryId, AlertKind.EMERGENCY);
+    waitUntil(() -> !showsAlert(bravo, "icao:1"));
+  }
+
   @Test
   void decisionsAboutAnImportThatIsAnAliasReachItsOrigin() {
     connectClusters(TrackFilter.ALL);
@@ -242,6 +266,16 @@ class FederatedImportTest extends FederatedClusters {
     mergeTracks(alpha, "q", "");
 
     waitUntil(() -> showsAlert(bravo, "alpha:q") && !showsAlert(bravo, "alpha:p"));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "separated-import-has-later-time", message = "imported time")
+  void primaryReturnsToItsOwnTimeAfterASeparationThatNoStreamHasSent() {
+    primaryReturnsToItsOwnPositionAfterASeparationThatNoStreamHasSent();
+
+    assertThat(getPicture(bravo).get("alpha:p").observation().time())
+        .as("imported time")
+        .isEqualTo(getPicture(alpha).get("p").observation().time());
   }
 
   @Test
