@@ -14,4 +14,4 @@ Exporting tombstones first let the amendment of a marked import pass to a third 
 
 **Tests.** `FederatedExportTest.amendmentOfAMarkedImportStaysAfterItsOriginHasDroppedIt`, `FederatedImportTest.decisionsAboutAnImportThatIsAnAliasReachItsOrigin`, `FederatedImportTest.federatesAmendmentOutlivesADropInEitherCluster`, `federatesAmendmentReplacesAnEarlierLocalClearing`, `amendmentOfAHashedIdReturnsToItsOrigin` and `clearingOfADroppedImportCrossesInANewStream`.
 
-**Cost.** An amended tombstone takes a place in the exporter's quota. An owner of 0.4.0 computes the older view from the same facts, until it is upgraded.
+**Cost.** An amended tombstone takes a place in the exporter's quota. The order of clearings [waits for cluster version 8](federated-view-in-upgrades.md).

@@ -211,6 +211,40 @@ class FederatedImportTest extends FederatedClusters {
   }
 
   @Test
+  @ExpectedFailure(bug = "exporter-merge-loses-importer-decisions", message = "alert is shown")
+  void droppedAlertStaysEndedWhenItsOriginMergesTheTrack() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "p", 0, FRIEND);
+    saveReport(alpha, "q", 0, EMERGENCY);
+    waitUntil(() -> showsAlert(bravo, "alpha:q"));
+    scheduler.runForMillis(1_000);
+    dropTrack(bravo, "alpha:q");
+    waitUntil(() -> !isShown(bravo, "alpha:q"));
+
+    mergeTracks(alpha, "q", "p");
+
+    assertThat(showsAlert(bravo, "alpha:p")).as("alert is shown").isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "exporter-merge-loses-importer-decisions", message = "shown affiliation")
+  void unexportedAmendmentRemainsWhenItsOriginMergesTheTrack() {
+    connectClusters(null);
+    setFilter(TrackFilter.ALL, List.of());
+    saveReport(alpha, "p", 0, FRIEND);
+    saveReport(alpha, "q", 0, FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:q"));
+    amendAffiliation(bravo, "alpha:q", Affiliation.HOSTILE);
+    waitUntil(() -> showsAffiliation(bravo, "alpha:q", Affiliation.HOSTILE));
+
+    mergeTracks(alpha, "q", "p");
+
+    assertThat(getAttributes(bravo, "alpha:p").getShownAffiliation())
+        .as("shown affiliation")
+        .isEqualTo(Affiliation.HOSTILE);
+  }
+
+  @Test
   void decisionsAboutAnImportThatIsAnAliasReachItsOrigin() {
     connectClusters(TrackFilter.ALL);
     saveReport(alpha, "p", 0, FRIEND);
