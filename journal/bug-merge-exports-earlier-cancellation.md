@@ -8,6 +8,6 @@
 
 **Fix.** A cancellation keeps its kind only under the ids that were one track with its own when it was decided. Without its kind, it ends no alert of another cluster.
 
-**Test.** `FederatedImportTest.cancellationBeforeAMergeEndsNoAlertOfTheOtherId`. Both cases failed without the fix.
+**Test.** `FederatedImportTest.cancellationBeforeAMergeEndsNoAlertOfTheOtherId`. Its case of an imported primary was seen to fail without the fix.
 
 **Cost.** None measured.

@@ -26,7 +26,8 @@ public final class ExportedEvents {
           && key.kind() != null
           && MergeTree.getConnectedAtMillis(facts, key.scope().trackId(), trackId)
               > event.getDecidedAtMillis()) {
-        confined = confined.selectEvents(other -> !other.equals(event)).joinEvent(event.withoutKind());
+        confined =
+            confined.selectEvents(other -> !other.equals(event)).joinEvent(event.withoutKind());
       }
     }
     return confined;

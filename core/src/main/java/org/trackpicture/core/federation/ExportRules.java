@@ -145,7 +145,8 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     if (!findImportedAliases(primary).contains(aliasId)) {
       return ExportedTrack.createRetraction(aliasId);
     }
-    return new ExportedTrack(aliasId, selectExport(primary, aliasId).statement().selectDecisions(), null);
+    return new ExportedTrack(
+        aliasId, selectExport(primary, aliasId).statement().selectDecisions(), null);
   }
 
   /** Returns the markings that the statement carries, or null if the track has an unlisted one. */

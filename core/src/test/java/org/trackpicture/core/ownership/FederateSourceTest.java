@@ -155,13 +155,15 @@ class FederateSourceTest extends SequencedTrack {
     Request cancellation = createCancellation(3, isAlertImported ? SENSOR : FEDERATE);
 
     if (isAlertImported) submitRequest(cancellation);
-    else submitFacts(statement.withEvents(RequestFacts.createFacts(cancellation, SETTINGS).events()));
+    else
+      submitFacts(statement.withEvents(RequestFacts.createFacts(cancellation, SETTINGS).events()));
 
     assertThat(getAttributes().isAlert()).isFalse();
     assertThat(getFacts().selectEvents(Event::isAlert).events())
         .containsExactly(alerts.get(0).toExpired());
     // Release 0.4.0 shows the alert for these facts.
-    TrackFacts unmarked = getFacts().selectEvents(event -> !event.isAlert()).joinEvent(alerts.get(0));
+    TrackFacts unmarked =
+        getFacts().selectEvents(event -> !event.isAlert()).joinEvent(alerts.get(0));
     assertThat(TrackView.computeView(unmarked, SETTINGS).alerts()).hasSize(1);
   }
 

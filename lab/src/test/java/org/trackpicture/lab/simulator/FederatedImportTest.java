@@ -190,19 +190,21 @@ class FederatedImportTest extends FederatedClusters {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void cancellationBeforeAMergeEndsNoAlertOfTheOtherId(boolean isImportTheAlias) {
+    // The smaller id becomes the primary.
+    String otherId = isImportTheAlias ? "a" : "q";
+    String primaryId = isImportTheAlias ? otherId : "icao:1";
     connectClusters(TrackFilter.ALL);
     saveReport(bravo, "icao:1", 0, FRIEND);
     saveReport(bravo, "icao:1", 0, EMERGENCY);
     waitUntil(() -> showsAlert(alpha, "icao:1"));
     scheduler.runForMillis(1_000);
     saveReport(alpha, "icao:1", 0, FRIEND);
-    saveReport(alpha, "q", 0, FRIEND);
-    saveReport(alpha, "q", 0, EMERGENCY);
-    cancelAlert(alpha, "q", AlertKind.EMERGENCY);
+    saveReport(alpha, otherId, 0, FRIEND);
+    saveReport(alpha, otherId, 0, EMERGENCY);
+    cancelAlert(alpha, otherId, AlertKind.EMERGENCY);
     scheduler.runForMillis(2_000);
-    String primaryId = isImportTheAlias ? "q" : "icao:1";
 
-    mergeTracks(alpha, isImportTheAlias ? "icao:1" : "q", primaryId);
+    mergeTracks(alpha, isImportTheAlias ? "icao:1" : otherId, primaryId);
 
     assertThat(showsAlert(bravo, "icao:1")).isTrue();
     assertThat(showsAlert(alpha, primaryId)).isTrue();
