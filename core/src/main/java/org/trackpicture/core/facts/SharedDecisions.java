@@ -140,7 +140,7 @@ final class SharedDecisions {
         federated = federated.mergeAmendments(amendments.decisions());
       }
     }
-    Decisions shown = FederatedFacts.combineAmendments(local, federated).removeClearings();
+    Decisions shown = FederatedFacts.combineAmendments(local, federated, facts).removeClearings();
     return shown
         .withOrigins(
             local.affiliation() == null ? shown.affiliationOrigin() : Origin.NONE,
