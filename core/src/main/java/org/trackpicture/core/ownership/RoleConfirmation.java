@@ -37,8 +37,12 @@ final class RoleConfirmation {
   /** A longer round trip comes from a queue, which need not delay the successor. */
   private static final long MAX_ROUND_TRIP_MILLIS = 1_300;
 
-  /** A member's last answer, which arrived or was due at {@code dueMillis}. */
-  private record Answer(long dueMillis, long excessDelayMillis, Set<Integer> shards) {}
+  /**
+   * A member's last answer, which arrived or was due at {@code dueMillis}. Without any queue, it
+   * would have arrived at {@code earliestMillis}.
+   */
+  private record Answer(
+      long dueMillis, long earliestMillis, long excessDelayMillis, Set<Integer> shards) {}
 
   private final Clock clock;
 
@@ -123,7 +127,8 @@ final class RoleConfirmation {
       long heardMillis = isValid ? links.getLastConfirmedMillis(partner.postId()) : Long.MIN_VALUE;
       untilMillis =
           Math.min(
-              untilMillis, Math.max(answer.dueMillis(), heardMillis) - answer.excessDelayMillis());
+              untilMillis,
+              Math.max(answer.earliestMillis(), heardMillis) - answer.excessDelayMillis());
     }
     grants.confirmStandby(shard, untilMillis);
   }
@@ -178,9 +183,11 @@ final class RoleConfirmation {
     if (answer.sentMillis() <= clock.getMonotonicMillis()) {
       long usualMillis = Math.min(MAX_ROUND_TRIP_MILLIS, links.getRoundTripMillis(senderId));
       long dueMillis = Math.min(clock.getMonotonicMillis(), answer.sentMillis() + usualMillis);
+      long earliestMillis = Math.min(dueMillis, answer.sentMillis() + 2 * getOneWayMillis(senderId));
       answersByPost.put(
           senderId,
-          new Answer(dueMillis, answer.excessDelayMillis(), new HashSet<>(answer.shards())));
+          new Answer(
+              dueMillis, earliestMillis, answer.excessDelayMillis(), new HashSet<>(answer.shards())));
     }
   }
 }

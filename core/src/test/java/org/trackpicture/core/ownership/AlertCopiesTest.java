@@ -14,6 +14,7 @@ import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Copies and echoes of a device's alerts and cancellations, each through another feed. */
 class AlertCopiesTest extends SequencedTrack {
@@ -267,6 +268,20 @@ class AlertCopiesTest extends SequencedTrack {
     assertThat(getState().observation())
         .as("position after the revival")
         .isEqualTo(latest.observation());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "superseded-position-is-shown", message = "result of the shown report")
+  void reportWhosePositionALateAlertShowsWasNotSuperseded() {
+    submitRequest(createReport(1));
+    submitRequest(new Request.Drop(ID, 1, createOrigin(40), 0, Set.of()));
+    Request.Report latest = createReport(30);
+    Result result = submitRequest(latest);
+
+    submitEvent(createAlert(10, SENSOR));
+
+    assertThat(getState().observation()).isEqualTo(latest.observation());
+    assertThat(result).as("result of the shown report").isNotInstanceOf(Result.Superseded.class);
   }
 
   @Test

@@ -36,6 +36,11 @@ final class LivenessTest {
   }
 
   @Test
+  void replacedStandbyWithASlowProcessorUnderstatesNoLag() {
+    assertThat(LivenessSimulation.runSeed(100_129, null).failure()).isNull();
+  }
+
+  @Test
   void invariantFindsTheOnlyShardThatSavesNothing() {
     SimulatedCluster cluster =
         new SimulatedCluster(
