@@ -183,11 +183,15 @@ final class RoleConfirmation {
     if (answer.sentMillis() <= clock.getMonotonicMillis()) {
       long usualMillis = Math.min(MAX_ROUND_TRIP_MILLIS, links.getRoundTripMillis(senderId));
       long dueMillis = Math.min(clock.getMonotonicMillis(), answer.sentMillis() + usualMillis);
-      long earliestMillis = Math.min(dueMillis, answer.sentMillis() + 2 * getOneWayMillis(senderId));
+      long earliestMillis =
+          Math.min(dueMillis, answer.sentMillis() + 2 * getOneWayMillis(senderId));
       answersByPost.put(
           senderId,
           new Answer(
-              dueMillis, earliestMillis, answer.excessDelayMillis(), new HashSet<>(answer.shards())));
+              dueMillis,
+              earliestMillis,
+              answer.excessDelayMillis(),
+              new HashSet<>(answer.shards())));
     }
   }
 }

@@ -220,6 +220,9 @@ final class SbsDecoder extends FeedDecoder {
     String[] fields =
         unquoted.split(
             unquoted.startsWith("MSG;") ? ";" : unquoted.startsWith("MSG\t") ? "\t" : ",", -1);
+    if (!unquoted.startsWith("MSG,")) {
+      SbsValues.removeAltitudeGrouping(fields);
+    }
     Arrays.setAll(fields, index -> fields[index].strip().replace(',', '.'));
     return fields;
   }

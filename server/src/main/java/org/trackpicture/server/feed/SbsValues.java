@@ -2,6 +2,7 @@ package org.trackpicture.server.feed;
 
 import static org.trackpicture.server.feed.FeedDecoder.parseNumber;
 
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.report.AircraftQualifiers;
@@ -36,6 +37,17 @@ record SbsValues(
   private static final int EMERGENCY_FIELD = 19;
   private static final int ON_GROUND_FIELD = 21;
   private static final Pattern NUMBER_ABOVE_ONE = Pattern.compile("[2-9]|[1-9]\\d{1,5}");
+  private static final Pattern GROUPED_FEET = Pattern.compile("(-?\\d{1,2})[.\\h](\\d{3})");
+
+  /** Turns {@code 9.000} into {@code 9000}, unless the latitude has a decimal point. */
+  static void removeAltitudeGrouping(String[] fields) {
+    if (fields.length > LATITUDE_FIELD && !fields[LATITUDE_FIELD].contains(".")) {
+      Matcher matcher = GROUPED_FEET.matcher(fields[ALTITUDE_FIELD].strip());
+      if (matcher.matches()) {
+        fields[ALTITUDE_FIELD] = matcher.group(1) + matcher.group(2);
+      }
+    }
+  }
 
   static SbsValues parseFields(String[] fields, OptionalValues optional) {
     String altitudeText = fields[ALTITUDE_FIELD];

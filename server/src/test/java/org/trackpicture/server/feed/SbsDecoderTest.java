@@ -133,6 +133,18 @@ class SbsDecoderTest {
   }
 
   @Test
+  void altitudeBesideDecimalCommasCanHaveGroupedDigits() {
+    sink.decodeAt(
+        0,
+        "MSG;3;1;1;A1;1;;;;;;9.000;;;55,25;18,5;;;;;;0",
+        "MSG;3;1;1;A2;1;;;;;;9 000;;;55,25;18,5;;;;;;0",
+        "MSG;3;1;1;A3;1;;;;;;9.000;;;55.25;18.5;;;;;;0");
+    assertThat(sink.reports)
+        .extracting(report -> Math.round(report.altitudeMetres()))
+        .containsExactly(2_743L, 2_743L, 3L);
+  }
+
+  @Test
   void loggedTimeDatesALineWithoutAGeneratedTime() {
     sink.decodeAt(0, "MSG,3,1,1,A1,1,,,2027/01/15,07:59:00.000,,1000,,,54,18,,,,,,0");
     assertThat(sink.reports)
