@@ -1,12 +1,16 @@
-# A revived track has the previous object's label (open)
+# A revived track has the previous object's label
 
 **Found by** the model of the track rules, in history 10390 (`TrackModelTest -Dmodel.first=103`). It was not shown on real processes.
 
-**How it shows.** An id is reused, and a report from before the reuse is repeated. The track is dropped, and an alert alone revives it.
-It then has the label of the previous object.
+**How it showed.** An id is reused, an operator amends both fields, and a report from before the reuse is repeated. The track is dropped, and an alert alone
+revives it. It then had the label of the previous object.
 
-**Cause.** The owner still joins the repeated report's claims.
+**Cause.** The owner joined the repeated report's claims, and relied on `IdReuse.removeEarlierClaims` to delete them again. That recognizes a reuse by the
+owner's clearing of the amendments, which the operator's amendment had replaced.
 
-**Fix left to try.** `Admission.isDiscarded` could discard local reports without an alert up to `IdReuse.getEndedAtMillis`.
+**Fix.** Admission removes each claim that is stated before the end of its id's earlier object (`IdReuse.removeLateClaims`). Discarding such reports, as first
+planned, would have left the same way open to alerts, names and the facts that a feed has collected.
 
-**Test.** `TrackModelTest.repeatedReportOfAnEarlierObjectRestoresNoLabel` is expected to fail. It depends on its seed.
+**Test.** `MergedIdsTest.repeatedReportOfAnEarlierObjectRestoresNoLabel`, which replaces the test of the seed.
+
+**Cost.** None for an ordinary report, which does not reach this step.

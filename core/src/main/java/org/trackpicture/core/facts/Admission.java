@@ -170,11 +170,10 @@ final class Admission {
         stated = stated.withDrops(facts.drops());
       }
     }
-    return new Admitted(
-        request instanceof Request.Report report && report.quality().hasCachedLabel()
-            ? renewCachedLabel(stated, report.source(), heldFacts)
-            : stated,
-        isReturn);
+    if (request instanceof Request.Report report && report.quality().hasCachedLabel()) {
+      stated = renewCachedLabel(stated, report.source(), heldFacts);
+    }
+    return new Admitted(IdReuse.removeLateClaims(stated, heldFacts), isReturn);
   }
 
   /** Only an alert or a later position ends an expiry. */

@@ -3,6 +3,7 @@ package org.trackpicture.core.facts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -175,9 +176,21 @@ final class IdReuse {
 
   /** Removes the claims about earlier objects, which would give their sources seniority. */
   static TrackFacts removeEarlierClaims(TrackFacts facts) {
+    return removeClaims(facts, scope -> findObsoleteMillis(facts, scope));
+  }
+
+  /** Removes from {@code stated} the claims about the objects that have ended in {@code held}. */
+  static TrackFacts removeLateClaims(TrackFacts stated, TrackFacts held) {
+    return held.drops().isEmpty()
+        ? stated
+        : removeClaims(stated, scope -> getEndedAtMillis(held, scope.trackId()));
+  }
+
+  private static TrackFacts removeClaims(TrackFacts facts, ToLongFunction<Scope> getEndMillis) {
     List<SourceFacts> sources = new ArrayList<>();
     for (SourceFacts source : facts.sources()) {
-      long endedAtMillis = findObsoleteMillis(facts, source.scope());
+      long endedAtMillis =
+          source.scope().isFederated() ? 0 : getEndMillis.applyAsLong(source.scope());
       List<Claim> claims = new ArrayList<>();
       for (Claim claim : source.claims()) {
         if (claim.statedAtMillis() > endedAtMillis) {
@@ -198,7 +211,7 @@ final class IdReuse {
    * An object that has returned after its expiry has no owner's clearing, and keeps its history.
    */
   private static long findObsoleteMillis(TrackFacts facts, Scope scope) {
-    long endedAtMillis = scope.isFederated() ? 0 : getEndedAtMillis(facts, scope.trackId());
+    long endedAtMillis = getEndedAtMillis(facts, scope.trackId());
     Decisions decisions = SharedDecisions.findDecisions(facts, scope.trackId());
     return Stream.of(decisions.affiliationOrigin(), decisions.labelOrigin())
             .anyMatch(

@@ -296,6 +296,38 @@ class MergedIdsTest {
   }
 
   @Test
+  void repeatedReportOfAnEarlierObjectRestoresNoLabel() {
+    Request earlier = createReport(primaryId, AIRCRAFT.withValue(Field.LABEL, "EARLIER"));
+    submitRequest(earlier);
+    submitRequest(createReport(primaryId, AIRCRAFT).withQuality(Quality.NONE.withNewTrack()));
+    submitRequest(
+        new Request.Amendment(
+            primaryId, 0, script.workload.createOrigin(), true, Affiliation.FRIEND, true, null));
+    submitRequest(new Request.Drop(primaryId, 0, script.workload.createOrigin()));
+    submitRequest(earlier);
+
+    submitRequest(createReport(primaryId, Description.NONE.withValue(Field.COT_TYPE, "b-a-g")));
+
+    assertThat(getAttributes(primaryId).label()).isEmpty();
+  }
+
+  @Test
+  void clearingFromBeforeAMergeUncoversTheEarlierLabelOfTheOtherId() {
+    reportBoth(AIRCRAFT);
+    amendLabel(primaryId, "EARLIER");
+    amendLabel(aliasId, "LATER");
+    Request delayed =
+        new Request.Amendment(aliasId, 0, script.workload.createOrigin(), false, null, true, null);
+    script.runForMillis(1_000);
+    mergeTracks();
+    assertThat(getAttributes(primaryId).operatorLabel()).isEqualTo("LATER");
+
+    submitRequest(delayed);
+
+    assertThat(getAttributes(primaryId).operatorLabel()).isEqualTo("EARLIER");
+  }
+
+  @Test
   @ExpectedFailure(bug = "late-decision-misses-alias", message = "label of the former alias")
   void amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth() {
     reportBoth(AIRCRAFT);

@@ -5,10 +5,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.trackpicture.testing.ExpectedFailure;
 
 /**
  * Compares three simulated posts with a {@link TrackModel} after each request of random histories,
@@ -65,18 +63,6 @@ class TrackModelTest {
     for (int round = 0; round < ROUNDS_PER_PHASE; round++) {
       runRound(ModelledHistory::submitRandomRequest);
     }
-  }
-
-  @Test
-  @ExpectedFailure(bug = "revived-track-has-earlier-label", message = "seed 10390")
-  void repeatedReportOfAnEarlierObjectRestoresNoLabel() {
-    postsShowWhatTheModelShows(103);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "clearing-arrives-after-merge-ends", message = "DecisionNeverReversed")
-  void clearingReachesAChainOfMergesBeforeOneEnds() {
-    postsShowWhatTheModelShows(107);
   }
 
   private void createHistories(int seed, SplittableRandom random) {
