@@ -1,13 +1,12 @@
-# BF3: a merge applies one id's clearing to a federate's amendment of the other
+# BF3: a merge applied one id's clearing to a federate's amendment of the other
 
-Found by an independent test of the fixes to merges. Open.
+**Found by** an independent test of the fixes to merges.
 
-**How it shows.** A federate's operator marks one track as hostile. Another track's mark is cleared later. Once the two are merged, the track is unknown.
+**How it showed.** A federate's operator marked one track as hostile. Another track's mark was cleared later. Once the two were merged, the track was unknown.
 
-**Cause.** `FederatedFacts.combineAmendments` lets the later clearing win, whatever its id.
+**Cause.** `FederatedFacts.combineAmendments` let the later clearing win, whatever its id.
 
-**What was considered.** [The fix for local amendments](bug-clearing-reaches-other-track.md) removes the clearing's operator, which this rule ignores, and a
-federate's next statement would restore its own clearing. The view must instead compare each clearing with the time of the merge, under cluster version 8 only.
-Nothing was built, because the find came too late to be tested.
+**Fix.** The view compares a federate's value only with decisions about its own id, and about ids that were merged with it at the time. [The fix for local amendments](bug-clearing-reaches-other-track.md) rewrites the clearing
+instead, which a federate's next statement would undo. The rule applies only to facts with the order mark of cluster version 8, so both releases compute the same view before the finalization.
 
-**Test.** `MergedIdsTest.earlierClearingOfThePrimaryLeavesAFederatesAmendmentOfTheAlias` is an expected failure.
+**Test.** `MergedIdsTest.earlierClearingOfThePrimaryLeavesAFederatesAmendmentOfTheAlias`.

@@ -14,6 +14,24 @@ public final class ExportedEvents {
   }
 
   /**
+   * Makes the receipt of each removal of an API client precede that client's later alerts. Its own
+   * cluster ignores these receipts, but an importer compares them as those of a feed.
+   */
+  public static TrackFacts orderReceipts(TrackFacts facts) {
+    return facts.mapEvents(
+        event ->
+            event.isAlert() || event.receipts().lastFeedMillis() != 0
+                ? event
+                : event.withFirstReceipt(
+                    facts.events().stream()
+                        .filter(alert -> alert.isAlert() && alert.receipts().lastFeedMillis() == 0)
+                        .filter(alert -> alert.sharesSourceWith(event))
+                        .filter(alert -> alert.getStatedAtMillis() > event.getStatedAtMillis())
+                        .mapToLong(alert -> alert.receipts().firstMillis() - 1)
+                        .reduce(event.receipts().firstMillis(), Math::min)));
+  }
+
+  /**
    * Removes the kind from each cancellation that did not concern {@code trackId}, which is empty
    * for the primary. It then ends only its own sources' alerts, and none of another cluster.
    */

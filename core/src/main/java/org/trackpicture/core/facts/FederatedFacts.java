@@ -94,17 +94,43 @@ public final class FederatedFacts {
 
   /**
    * A value that a local operator has set outranks every federate's. With {@link #ORDER_MARK} in
-   * {@code facts}, a clearing outranks only earlier ones.
+   * {@code facts}, a clearing outranks only earlier ones, of the ids that it concerned.
    */
-  static Decisions combineAmendments(Decisions local, Decisions federated, TrackFacts facts) {
-    if (federated.equals(Decisions.NONE)) {
+  static Decisions combineAmendments(
+      Decisions local, List<Amendments> federated, TrackFacts facts) {
+    if (federated.isEmpty()) {
       return local;
     }
-    Decisions outranking =
-        facts.amendments().contains(ORDER_MARK)
-            ? local.removeClearings()
-            : local.removeOwnersClearing();
-    return outranking.inheritFrom(local.mergeAmendments(federated));
+    Decisions latest =
+        federated.stream().map(Amendments::decisions).reduce(local, Decisions::mergeAmendments);
+    if (!facts.amendments().contains(ORDER_MARK)) {
+      return local.removeOwnersClearing().inheritFrom(latest);
+    }
+    Decisions values =
+        federated.stream()
+            .map(amendments -> selectRemainingValues(amendments, federated, facts))
+            .reduce(Decisions.NONE, Decisions::mergeAmendments);
+    return local.removeClearings().inheritFrom(values).inheritFrom(latest);
+  }
+
+  /** Returns the values of {@code stated} that no later decision about its id has replaced. */
+  private static Decisions selectRemainingValues(
+      Amendments stated, List<Amendments> federated, TrackFacts facts) {
+    String trackId = stated.scope().trackId();
+    Decisions latest = stated.decisions();
+    for (Amendments other : facts.amendments()) {
+      String otherId = other.scope().trackId();
+      if (!other.scope().isFederated() || federated.contains(other)) {
+        latest =
+            latest.mergeAmendments(
+                otherId.equals(trackId)
+                    ? other.decisions()
+                    : other
+                        .decisions()
+                        .selectSince(MergeTree.getConnectedAtMillis(facts, otherId, trackId)));
+      }
+    }
+    return latest.removeClearings();
   }
 
   /** Adds {@link #ORDER_MARK} if that changes the view of {@code facts}. */

@@ -22,7 +22,7 @@ public final class RequestFacts {
   private static final long DEFAULT_ALERT_MILLIS = 86_400_000;
 
   /** The owner's limit, less a margin for the difference between two posts' cluster times. */
-  private static final long MAX_LEAD_MILLIS = ClusterSettings.MAX_FUTURE_MILLIS - 500;
+  static final long MAX_LEAD_MILLIS = ClusterSettings.MAX_FUTURE_MILLIS - 500;
 
   private RequestFacts() {}
 

@@ -307,6 +307,9 @@ public final class Sequencer {
     }
     boolean endsObject = held != null && (held.isExpired() || startsTrack);
     facts = ImportAdmission.confineImport(request, heldFacts, facts, endsObject, nowMillis);
+    if (admitted != null && !admission.isLegacy()) {
+      facts = FormerMarkings.updateRecords(facts, heldFacts, admitted.facts());
+    }
     if (facts.position() == null) {
       facts = facts.withPosition(createPlaceholder(facts));
     }

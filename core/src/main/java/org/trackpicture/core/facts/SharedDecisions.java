@@ -1,5 +1,6 @@
 package org.trackpicture.core.facts;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.trackpicture.core.track.Decisions;
@@ -131,13 +132,13 @@ final class SharedDecisions {
   /** Returns the federates' values for {@code trackIds} that no local decision outranks. */
   static Decisions selectFederatedValues(TrackFacts facts, List<String> trackIds) {
     Decisions local = Decisions.NONE;
-    Decisions federated = Decisions.NONE;
+    List<Amendments> federated = new ArrayList<>();
     for (Amendments amendments : facts.amendments()) {
       Scope scope = amendments.scope();
       if (trackIds.contains(scope.trackId()) && !scope.isFederated()) {
         local = local.mergeAmendments(amendments.decisions());
       } else if (trackIds.contains(scope.trackId()) && !FederatedFacts.isRetracted(facts, scope)) {
-        federated = federated.mergeAmendments(amendments.decisions());
+        federated.add(amendments);
       }
     }
     Decisions shown = FederatedFacts.combineAmendments(local, federated, facts).removeClearings();

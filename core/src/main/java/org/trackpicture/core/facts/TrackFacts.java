@@ -184,6 +184,7 @@ public record TrackFacts(
         && decisions.label() == null
         && sources.stream()
             .filter(facts -> facts.getLastActiveMillis() > getDroppedAtMillis(facts.scope()))
+            .filter(facts -> !FormerMarkings.isRecord(facts))
             .allMatch(facts -> isSource.test(facts.source()) || facts.source().isEmpty())
         && new AlertOrder(this)
             .getLiveAlerts().stream().flatMap(alert -> alert.sources().stream()).allMatch(isSource);

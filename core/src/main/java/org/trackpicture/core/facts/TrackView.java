@@ -114,7 +114,7 @@ public record TrackView(
 
   static Decisions selectAmendments(TrackFacts facts) {
     Decisions local = Decisions.NONE;
-    Decisions federated = Decisions.NONE;
+    List<Amendments> federated = List.of();
     for (Amendments amendments : facts.amendments()) {
       if (!facts.merges().isEmpty() && !MergedFacts.isMerged(facts, amendments.scope().trackId())) {
         continue;
@@ -129,7 +129,7 @@ public record TrackView(
                 .mergeAmendments(amendments.decisions().removeOwnersClearing());
       } else if (!FederatedFacts.isRetracted(facts, amendments.scope())
           || FederatedFacts.isInherited(facts, amendments.scope())) {
-        federated = federated.mergeAmendments(amendments.decisions());
+        federated = Stream.concat(federated.stream(), Stream.of(amendments)).toList();
       }
     }
     return FederatedFacts.combineAmendments(local, federated, facts);

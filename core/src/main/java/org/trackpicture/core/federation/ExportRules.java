@@ -1,5 +1,9 @@
 package org.trackpicture.core.federation;
 
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.facts.MergeState;
+import org.trackpicture.core.facts.FormerMarkings;
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -70,7 +74,7 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     TrackFacts facts = TrackFacts.deriveFacts(state, settings);
     TrackFacts ownFacts =
         FederatedFacts.selectOwnFacts(ExportedEvents.markEndedAlerts(facts), federate.name());
-    ownFacts = removeMarkedClaims(ownFacts);
+    ownFacts = removeMarkedClaims(FormerMarkings.selectReleased(ownFacts, this::isListed));
     TrackView ownView = TrackView.computeView(ownFacts, settings);
     Attributes ownAttributes =
         new Attributes(
@@ -115,6 +119,47 @@ record ExportRules(Federate federate, ClusterSettings settings) {
       values = values.withValue(Field.EXERCISE, true);
     }
     return addPosition(state, ownFacts, statement.withValues(values), filter);
+  }
+
+  /**
+   * Returns {@code track} with the merges that {@link MergeLink} reads. They name only this
+   * cluster's own aliases, and a former primary that is exported too.
+   *
+   * @param findPrimary returns the track that takes the requests for an id, or null
+   */
+  ExportedTrack addMerges(
+      ExportedTrack track, TrackState state, Function<String, @Nullable TrackState> findPrimary) {
+    TrackFacts facts = state.attributes().facts().explicitFacts();
+    Statement statement = track.statement();
+    TrackFilter filter = federate.filter();
+    if (facts.merges().isEmpty() || !statement.isSupported() || filter == null) {
+      return track;
+    }
+    TrackFacts stated = statement.decisions();
+    for (String aliasId : state.attributes().getMergedIds()) {
+      if (facts.sources().stream().anyMatch(source -> source.scope().equals(new Scope("", aliasId)))
+          && filter.matchesValues(
+              new TrackState(aliasId, 0, 0, 0, state.observation(), state.attributes(), false))) {
+        stated =
+            stated.joinMerge(
+                new MergeState(aliasId, "", 0, MergeState.Phase.MERGED, Origin.NONE, false, null));
+      }
+    }
+    for (MergeState merge : facts.merges()) {
+      if (merge.aliasId().isEmpty() && !merge.isActive()) {
+        TrackState primary = findPrimary.apply(merge.primaryId());
+        boolean isExported = primary != null && selectExport(primary).statement().isLive();
+        stated =
+            stated.joinMerge(
+                new MergeState(
+                    primary != null && isExported ? primary.id() : "",
+                    merge.startedAtMillis(),
+                    MergeState.Phase.SEPARATED,
+                    new Origin("", merge.origin().decidedAtMillis()),
+                    false));
+      }
+    }
+    return new ExportedTrack(track.id(), statement.withDecisions(stated), track.position());
   }
 
   /** Returns the aliases of {@code state} that the federate has reported as tracks of their own. */
@@ -176,7 +221,10 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     return carried;
   }
 
-  /** A source that has retracted its marking has released only what it has stated since. */
+  /**
+   * A source that has retracted its marking has released only what it has stated since. Facts of
+   * cluster version 7 have no {@link FormerMarkings} that say so.
+   */
   private static TrackFacts removeMarkedClaims(TrackFacts ownFacts) {
     List<SourceFacts> sources = new ArrayList<>();
     for (SourceFacts source : ownFacts.sources()) {
@@ -223,7 +271,14 @@ record ExportRules(Federate federate, ClusterSettings settings) {
         || claim.statedAtMillis() <= FederatedFacts.getObjectStartMillis(facts, source.scope())) {
       return List.of();
     }
-    String marking = (String) claim.value();
+    return splitMarking((String) claim.value());
+  }
+
+  private boolean isListed(String marking) {
+    return federate.markings().containsAll(splitMarking(marking));
+  }
+
+  private List<String> splitMarking(String marking) {
     List<String> parts = Markings.parseMarkings(Set.of(marking)).markings();
     return parts.isEmpty() || federate.markings().contains(marking) ? List.of(marking) : parts;
   }

@@ -229,7 +229,13 @@ final class Exporter {
     }
     return isAlias
         ? rules.selectAliasExport(id, state)
-        : keepTime(rules.selectExport(state), state, sent);
+        : keepTime(
+            rules.addMerges(rules.selectExport(state), state, this::findPrimary), state, sent);
+  }
+
+  private @Nullable TrackState findPrimary(String id) {
+    TrackState state = cluster.picture().findTrack(id);
+    return state == null ? null : cluster.findPrimary(state);
   }
 
   /**

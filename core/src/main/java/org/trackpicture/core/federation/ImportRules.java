@@ -154,7 +154,8 @@ final class ImportRules {
         statement.isWithdrawn(),
         statement.values().removeUnknownValues(),
         // A gateway of release 0.4.0 does not mark them.
-        ExportedEvents.markEndedAlerts(converted).withAmendments(List.copyOf(amendments)));
+        ExportedEvents.orderReceipts(ExportedEvents.markEndedAlerts(converted))
+            .withAmendments(List.copyOf(amendments)));
   }
 
   /**

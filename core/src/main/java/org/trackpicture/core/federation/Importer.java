@@ -49,12 +49,16 @@ final class Importer {
     final String id;
     @Nullable ExportedTrack received;
     Statement statement = Statement.RETRACTION;
+    List<MergeLink> links = List.of();
     @Nullable Position position;
     boolean needsFacts;
     boolean isAdmitted;
 
     /** Whether the audit has shown that the picture has no later state than {@link #received}. */
     boolean isAudited;
+
+    /** The requests without a result. A retry of one must find the order of this entry. */
+    int pendingCount;
 
     long receivedAtMillis;
 
@@ -153,17 +157,15 @@ final class Importer {
 
   /** Two tracks of the federate stay two, even if their ids convert to one. */
   private Entry selectEntry(String exportedId) {
-    Entry entry =
-        entriesById.computeIfAbsent(
-            ImportRules.convertId(
-                exportedId,
-                federate,
-                cluster.roster().get().federates(),
-                audit.getLocalIdsByHash()),
-            Entry::new);
+    Entry entry = entriesById.computeIfAbsent(convertId(exportedId), Entry::new);
     return entry.received != null && entry.received.statement().isSupported()
         ? entriesById.computeIfAbsent(ImportRules.hashId(exportedId, federate), Entry::new)
         : entry;
+  }
+
+  private String convertId(String exportedId) {
+    return ImportRules.convertId(
+        exportedId, federate, cluster.roster().get().federates(), audit.getLocalIdsByHash());
   }
 
   /** An invalid track counts as retracted, and does not end the stream. */
@@ -177,6 +179,7 @@ final class Importer {
         // A new entry's statement can be in the picture already, from an earlier stream.
         entry.needsFacts |= previous != null;
         entry.statement = ImportRules.convertStatement(track.statement(), source, detailFilter);
+        entry.links = MergeLink.readLinks(track.statement(), this::convertId);
       }
       entry.position =
           track.position() == null || !entry.statement.isSupported()
@@ -240,16 +243,29 @@ final class Importer {
       return false;
     }
     if (entry.position != null
-        && !state.dropped()
         && nowMillis - entry.receivedAtMillis > SETTLING_MILLIS
-        && isIgnoredPosition(entry.position, state)) {
+        && (state.dropped()
+            ? isHiddenPosition(entry, entry.position, state)
+            : isIgnoredPosition(entry.position, state))) {
       return true;
     }
     TrackFacts held = audit.findFacts(state);
     return (!cluster.findPrimary(state).dropped()
             || (entry.statement.isLive()
                 && FederatedFacts.isRetracted(held, Scope.ofSource(source))))
-        && !entry.statement.isHeldIn(held, source);
+        && !inheritDecisions(entry, held).isHeldIn(held, source);
+  }
+
+  private Statement inheritDecisions(Entry entry, TrackFacts held) {
+    return MergeLink.inheritDecisions(
+        entry.statement,
+        source,
+        entry.links,
+        held,
+        id -> {
+          TrackState state = cluster.picture().findTrack(id);
+          return state == null ? TrackFacts.NONE : audit.findFacts(state);
+        });
   }
 
   /** Submits the waiting tracks for which the quota has room. */
@@ -280,6 +296,7 @@ final class Importer {
       waiting.remove();
       Request request = createRequest(entry, nowMillis);
       if (request != null) {
+        entry.pendingCount++;
         entries.add(entry);
         requests.add(request);
       }
@@ -324,6 +341,7 @@ final class Importer {
             || statement.isWithdrawn()
             || (isFirst
                 && (!statement.decisions().equals(TrackFacts.NONE)
+                    || !entry.links.isEmpty()
                     || (state != null
                         && audit.findFacts(state).findSource(source) != null
                         && !statement.isHeldIn(audit.findFacts(state), source))));
@@ -375,6 +393,13 @@ final class Importer {
     return entry.position;
   }
 
+  /** A retraction of a tombstone makes no version, so only its effect on a report is visible. */
+  private boolean isHiddenPosition(Entry entry, Position position, TrackState tombstone) {
+    return entry.statement.isReported()
+        && position.observation().time() > tombstone.observation().time()
+        && cluster.findPrimary(tombstone).dropped();
+  }
+
   /** Returns whether {@code state} keeps another position of this federate for its time alone. */
   private boolean isIgnoredPosition(Position position, TrackState state) {
     Observation held = state.observation();
@@ -407,7 +432,8 @@ final class Importer {
         new Statement.History(source, entry.fieldMask, entry.reportedAtMillis);
     Precision precision = cluster.settings().precision();
     TrackFacts facts =
-        entry.statement.createFacts(history, position, entry.statedAtMillis, precision);
+        inheritDecisions(entry, held)
+            .createFacts(history, position, entry.statedAtMillis, precision);
     // A retraction alone would leave the amendments that a merge here has inherited.
     return federate.isRevoked()
         ? facts.joinFacts(
@@ -437,6 +463,7 @@ final class Importer {
 
   private void onResult(Entry entry, Request request, Result result) {
     long nowMillis = cluster.clock().getMonotonicMillis();
+    entry.pendingCount--;
     boolean isSaved = result instanceof Result.Saved || result instanceof Result.Superseded;
     RefusalReason reason = result instanceof Result.Refused refused ? refused.reason() : null;
     entry.needsFacts |= !isSaved && request instanceof Request.Facts;
@@ -459,6 +486,7 @@ final class Importer {
       entry.earlyRequest = null;
       queueEntry(entry, nowMillis);
     } else if (!entry.statement.isSupported()
+        && entry.pendingCount == 0
         && (entry.received == null || !entry.received.statement().isSupported())
         && !waitingTracks.contains(entry)
         && !waitingAlerts.contains(entry)

@@ -32,7 +32,8 @@ import org.trackpicture.core.track.Precision;
  * @param isSupported false if the cluster retracts the track
  * @param isReported whether a report has followed the drops, unlike in a track of an alert alone
  * @param values the sensors' values in the view of the cluster's own facts
- * @param decisions the amendments, drops and events, with their times
+ * @param decisions the amendments, drops and events, with their times, and the merges of {@link
+ *     MergeLink}
  */
 record Statement(
     boolean isSupported,
@@ -114,6 +115,10 @@ record Statement(
     return !event.isAlert()
         && event.key().type() != Event.Type.OPERATOR_DROP
         && event.key().kind() != null;
+  }
+
+  Statement withDecisions(TrackFacts newDecisions) {
+    return new Statement(isSupported, isReported, isWithdrawn, values, newDecisions);
   }
 
   Statement withValues(Description newValues) {
@@ -231,7 +236,7 @@ record Statement(
     return findDecisions(held, scope).equals(findDecisions(decisions, scope));
   }
 
-  private static Decisions findDecisions(TrackFacts facts, Scope scope) {
+  static Decisions findDecisions(TrackFacts facts, Scope scope) {
     return facts.amendments().stream()
         .filter(amendments -> amendments.scope().equals(scope))
         .map(Amendments::decisions)

@@ -167,7 +167,6 @@ class FederatedExportTest extends FederatedClusters {
   }
 
   @Test
-  @ExpectedFailure(bug = "changed-marking-releases-values", message = "imported label")
   void labelIsWithheldAfterItsSourceHasChangedToAListedMarking() {
     connectClusters(TrackFilter.ALL);
     setFilter(TrackFilter.ALL, List.of("releasable"));
@@ -182,7 +181,6 @@ class FederatedExportTest extends FederatedClusters {
   }
 
   @Test
-  @ExpectedFailure(bug = "changed-marking-releases-values", message = "imported alerts")
   void alertIsWithheldAfterItsSourceHasRetractedItsMarking() {
     connectClusters(TrackFilter.ALL);
     saveReport(alpha, "unit", 0, EMERGENCY.withValue(Field.MARKING, "SECRET"));
@@ -192,6 +190,37 @@ class FederatedExportTest extends FederatedClusters {
 
     waitUntil(() -> isShown(bravo, "alpha:unit"));
     assertThat(getAttributes(bravo, "alpha:unit").alerts()).as("imported alerts").isEmpty();
+  }
+
+  @Test
+  void valuesCrossOnceTheirSourceRepeatsThemUnderAListedMarking() {
+    labelIsWithheldAfterItsSourceHasChangedToAListedMarking();
+    Description released = FRIEND.withValue(Field.MARKING, "releasable");
+
+    saveReport(alpha, "unit", 0, EMERGENCY.withValue(Field.MARKING, "releasable"));
+    scheduler.runForMillis(1_000);
+    saveReport(alpha, "unit", 0, released);
+    waitUntil(() -> showsAlert(bravo, "alpha:unit"));
+    assertThat(getAttributes(bravo, "alpha:unit").label()).isEmpty();
+    scheduler.runForMillis(1_000);
+    saveReport(alpha, "unit", 0, released.withValue(Field.LABEL, "HQ"));
+
+    waitUntil(() -> getAttributes(bravo, "alpha:unit").label().equals("HQ"));
+    assertThat(getAttributes(alpha, "unit").facts().facts().sources()).hasSize(1);
+  }
+
+  @Test
+  void alertOfAnEarlierListedMarkingStillCrosses() {
+    connectClusters(TrackFilter.ALL);
+    setFilter(TrackFilter.ALL, List.of("SECRET", "releasable"));
+    saveReport(alpha, "unit", 0, EMERGENCY.withValue(Field.MARKING, "SECRET"));
+    scheduler.runForMillis(1_000);
+
+    saveReport(alpha, "unit", 0, FRIEND.withValue(Field.MARKING, "releasable"));
+    scheduler.runForMillis(3_000);
+
+    assertThat(showsAlert(bravo, "alpha:unit")).isTrue();
+    assertThat(getAttributes(bravo, "alpha:unit").values().marking()).isEqualTo("releasable");
   }
 
   @Test

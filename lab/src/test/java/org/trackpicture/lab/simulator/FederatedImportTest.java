@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.trackpicture.core.track.Receipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -213,7 +214,6 @@ class FederatedImportTest extends FederatedClusters {
   }
 
   @Test
-  @ExpectedFailure(bug = "exporter-merge-loses-importer-decisions", message = "alert is shown")
   void droppedAlertStaysEndedWhenItsOriginMergesTheTrack() {
     connectClusters(TrackFilter.ALL);
     saveReport(alpha, "p", 0, FRIEND);
@@ -229,7 +229,6 @@ class FederatedImportTest extends FederatedClusters {
   }
 
   @Test
-  @ExpectedFailure(bug = "exporter-merge-loses-importer-decisions", message = "shown affiliation")
   void unexportedAmendmentRemainsWhenItsOriginMergesTheTrack() {
     connectClusters(null);
     setFilter(TrackFilter.ALL, List.of());
@@ -244,6 +243,74 @@ class FederatedImportTest extends FederatedClusters {
     assertThat(getAttributes(bravo, "alpha:p").getShownAffiliation())
         .as("shown affiliation")
         .isEqualTo(Affiliation.HOSTILE);
+  }
+
+  @Test
+  void unexportedDecisionsAboutAMergedImportFollowItsSeparation() {
+    connectClusters(null);
+    setFilter(TrackFilter.ALL, List.of());
+    saveReport(alpha, "p", 0, FRIEND);
+    saveReport(alpha, "q", 0, FRIEND);
+    saveReport(alpha, "q", 0, EMERGENCY);
+    mergeTracks(alpha, "q", "p");
+    waitUntil(() -> showsAlert(bravo, "alpha:p"));
+    amendAffiliation(bravo, "alpha:p", Affiliation.HOSTILE);
+    cancelAlert(bravo, "alpha:p", AlertKind.EMERGENCY);
+    scheduler.runForMillis(1_000);
+
+    mergeTracks(alpha, "q", "");
+
+    assertThat(showsAlert(alpha, "q")).isTrue();
+    assertThat(showsAffiliation(bravo, "alpha:q", Affiliation.HOSTILE)).isTrue();
+    assertThat(showsAlert(bravo, "alpha:q")).isFalse();
+    saveReport(alpha, "q", 0, EMERGENCY);
+    waitUntil(() -> showsAlert(bravo, "alpha:q"));
+  }
+
+  @Test
+  void primaryLosesAnAliasesEarlierAmendmentWithTheSeparation() {
+    unexportedAmendmentRemainsWhenItsOriginMergesTheTrack();
+
+    mergeTracks(alpha, "q", "");
+
+    assertThat(showsAffiliation(bravo, "alpha:p", Affiliation.FRIEND)).isTrue();
+    assertThat(showsAffiliation(bravo, "alpha:q", Affiliation.HOSTILE)).isTrue();
+  }
+
+  @Test
+  void liveAlertFollowsAMergeAndASeparationAtItsOrigin() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "p", 0, FRIEND);
+    saveReport(alpha, "q", 0, EMERGENCY);
+    waitUntil(() -> showsAlert(bravo, "alpha:q"));
+
+    mergeTracks(alpha, "q", "p");
+    scheduler.runForMillis(15_000);
+    assertThat(showsAlert(bravo, "alpha:p")).isTrue();
+    mergeTracks(alpha, "q", "");
+    scheduler.runForMillis(15_000);
+
+    assertThat(showsAlert(bravo, "alpha:q")).isTrue();
+    assertThat(showsAlert(bravo, "alpha:p")).isFalse();
+  }
+
+  @Test
+  void overtakenCancellationLeavesTheLaterAlertCertain() {
+    connectClusters(TrackFilter.ALL);
+    long cancelledAtMillis = scheduler.getTrueWallMillis();
+    scheduler.runForMillis(1_000);
+    saveReport(alpha, "p", 0, EMERGENCY);
+    scheduler.runForMillis(1_000);
+    saveRequest(
+        alpha,
+        Request.Withdrawal.createCancellation(
+                "p", "sensor", cancelledAtMillis, AlertKind.EMERGENCY)
+            .withReceipt(new Receipt(Receipt.Channel.API, scheduler.getTrueWallMillis())));
+    scheduler.runForMillis(3_000);
+
+    assertThat(getAttributes(bravo, "alpha:p").alerts())
+        .singleElement()
+        .matches(alert -> !alert.isOrderUncertain());
   }
 
   @Test

@@ -50,7 +50,6 @@ class FederationTest extends FederatedClusters {
   }
 
   @Test
-  @ExpectedFailure(bug = "returned-track-stays-dropped", message = "ImportsConverge")
   void trackThatReturnsAfterItsDropIsImportedAgain() {
     assertThat(FederationSimulation.runSeed(100_158, null).failure()).isNull();
   }

@@ -362,9 +362,6 @@ class MergedIdsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "clearing-hides-federates-amendment",
-      message = "label of the merged track")
   void earlierClearingOfThePrimaryLeavesAFederatesAmendmentOfTheAlias() {
     reportBoth(AIRCRAFT);
     amendAtFederate(aliasId);
