@@ -65,18 +65,9 @@ public final class ExportedEvents {
       all =
           DisplacedPositions.isPosition(event) ? all : all.joinEvent(flattenEvent(event, ownFacts));
     }
+    // The importer can have cluster version 7, in which a removal reaches further.
     Predicate<TrackFacts> keepsAlerts =
-        facts -> {
-          List<Alert> alerts = new AlertOrder(facts).computeAlerts();
-          return shown.stream()
-              .allMatch(
-                  expected ->
-                      alerts.stream()
-                          .filter(alert -> alert.kind() == expected.kind())
-                          .filter(alert -> alert.statedAtMillis() == expected.statedAtMillis())
-                          .anyMatch(
-                              alert -> expected.isOrderUncertain() || !alert.isOrderUncertain()));
-        };
+        facts -> showsAlerts(facts, shown) && showsAlerts(LegacyRules.convertFacts(facts), shown);
     if (keepsAlerts.test(all)) {
       return all.events();
     }
@@ -85,6 +76,17 @@ public final class ExportedEvents {
       kept = keepsAlerts.test(kept.joinEvent(event)) ? kept.joinEvent(event) : kept;
     }
     return kept.events();
+  }
+
+  private static boolean showsAlerts(TrackFacts facts, List<Alert> shown) {
+    List<Alert> alerts = new AlertOrder(facts).computeAlerts();
+    return shown.stream()
+        .allMatch(
+            expected ->
+                alerts.stream()
+                    .filter(alert -> alert.kind() == expected.kind())
+                    .filter(alert -> alert.statedAtMillis() == expected.statedAtMillis())
+                    .anyMatch(alert -> expected.isOrderUncertain() || !alert.isOrderUncertain()));
   }
 
   /**

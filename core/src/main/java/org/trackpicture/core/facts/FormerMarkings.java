@@ -16,7 +16,9 @@ public final class FormerMarkings {
 
   private FormerMarkings() {}
 
-  /** Returns {@code facts} with the records that they need after {@code held} and {@code stated}. */
+  /**
+   * Returns {@code facts} with the records that they need after {@code held} and {@code stated}.
+   */
   static TrackFacts updateRecords(TrackFacts facts, TrackFacts held, TrackFacts stated) {
     TrackFacts recorded = facts;
     for (SourceFacts source : stated.sources()) {

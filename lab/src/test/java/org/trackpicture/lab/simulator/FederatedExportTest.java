@@ -20,7 +20,6 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackFilter;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** No value leaves without its markings, and none of a third cluster. */
 @Execution(ExecutionMode.CONCURRENT)

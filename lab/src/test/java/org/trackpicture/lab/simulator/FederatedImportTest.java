@@ -1,6 +1,5 @@
 package org.trackpicture.lab.simulator;
 
-import org.trackpicture.core.track.Receipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -16,6 +15,7 @@ import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
@@ -303,8 +303,7 @@ class FederatedImportTest extends FederatedClusters {
     scheduler.runForMillis(1_000);
     saveRequest(
         alpha,
-        Request.Withdrawal.createCancellation(
-                "p", "sensor", cancelledAtMillis, AlertKind.EMERGENCY)
+        Request.Withdrawal.createCancellation("p", "sensor", cancelledAtMillis, AlertKind.EMERGENCY)
             .withReceipt(new Receipt(Receipt.Channel.API, scheduler.getTrueWallMillis())));
     scheduler.runForMillis(3_000);
 

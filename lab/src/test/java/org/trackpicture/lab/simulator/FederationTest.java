@@ -32,7 +32,6 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Two federated clusters on satellite links. */
 @Execution(ExecutionMode.CONCURRENT)

@@ -1,0 +1,27 @@
+# Where the time goes after a fault
+
+The method is that of [the first tables](where-the-time-goes.md). The files `time-*.md` beside this one account for the bits and messages of each cause.
+
+## At `112a7c4d`, before the work on these scenarios
+
+24 real posts at full load on one machine of 32 cores, seed 7, one run each, with the fault schedule compressed into the stated time. Compilers and simulations at a lower priority shared the
+machine. The protocol threads therefore waited for a processor for 8 to 27% of the time, and these figures are upper bounds.
+
+| | `relay-loss`, 150 s | `double-loss`, 150 s | `radio-brigade`, 200 s | `bearer-loss`, 210 s |
+| --- | --- | --- | --- | --- |
+| Radios' saved to shown: floor, s | 0.48 | 0.15 | 0.89 | 0.16 |
+| The same: p50 at the median radio | 0.91 | 1.12 | 1.36 | 0.84 |
+| The same: p99 at the median; the worst radio | 2.6; **3.8** | 10.3; **22.8** | 4.5; **9.7** | 46.9; **50.7** |
+| Watched tracks: p99 at the worst radio | 3.8 | 7.1 | 4.9 | 38.7 |
+| Seconds in which the worst radio's p99 was over 2 s | 24 | 112 | 15 | 129 |
+| Fast posts' saved to shown: floor; p99 at the median; the worst post | 0.30; 0.59; 0.96 | 0.32; 1.19; 2.45 | 0.55; 1.36; 1.39 | 0.31; 0.78; 3.97 |
+| Longest stall, s; violations | 2.5; 0 | 4.2; 0 | **6.0**; 2 | **48.3**; 11 |
+| The median radio's protocol thread computes; waits for a processor; waits for input, % | 14; 16; 70 | 14; 12; 74 | 11; 8; 82 | 14; 13; 73 |
+| Its log waits for a sync, % | 7 | 11 | 6 | 6 |
+| Its uplink; its downlink is busy, % | 59; 94 | 56; 86 | 52; 56 | 64; 89 |
+| Processor time that the host withheld, % | 1 | 16 | 1 | 0 |
+
+In `relay-loss`, half of the shards that lost a member saved again after 1.7 to 2.4 s, and the last after 3.0 s. In `double-loss` it was 1.6 to 3.5 s, and 5.5 s.
+
+**The radios are last because they wait for their downlinks.** They compute a seventh of the time. A typical update takes about a second, but a fault adds traffic to a link that was nearly full, and the backlog
+then drains through the remaining tenth. In `radio-brigade` the links are half idle, and the tail is the time in which shards wait for votes and copies.
