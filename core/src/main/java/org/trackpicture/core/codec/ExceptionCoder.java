@@ -85,6 +85,13 @@ final class ExceptionCoder {
     return exceptions;
   }
 
+  private boolean isUsualPair(long pair, int slot) {
+    long previous = dictionary.getOwnership(slot);
+    return stream.epochTimeCoder == null
+        ? pair == previous
+        : stream.epochTimeCoder.canCodePair(pair, previous, dictionary.getShard(slot));
+  }
+
   private int findExceptions(
       int slot, TrackState state, Observation previous, int fieldMask, RoundingSteps steps) {
     Observation observation = state.observation();
@@ -110,7 +117,7 @@ final class ExceptionCoder {
             && (observation.course() == Observation.UNKNOWN
                 || ObservationFields.isInCircle(observation.course(), stream.precision));
     return exceptions
-        | (OwnershipCoder.getPair(state) == dictionary.getOwnership(slot) ? 0 : OWNERSHIP_CHANGED)
+        | (isUsualPair(OwnershipCoder.getPair(state), slot) ? 0 : OWNERSHIP_CHANGED)
         | (Generations.getGeneration(state.version()) == Generations.getGeneration(version)
             ? 0
             : GENERATION_CHANGED)

@@ -32,6 +32,7 @@ final class FramePlan {
   int extraMillis;
   int group;
   long holdMillis;
+  boolean hasEpochTimes;
 
   private final TrackState[] states;
 

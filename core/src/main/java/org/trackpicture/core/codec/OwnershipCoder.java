@@ -99,7 +99,7 @@ final class OwnershipCoder {
     pairs[2 * index + 1] = getOwnerId(pair);
   }
 
-  private static long toPair(int epoch, int ownerId) {
+  static long toPair(int epoch, int ownerId) {
     return (long) epoch << 32 | Integer.toUnsignedLong(ownerId);
   }
 }

@@ -72,7 +72,10 @@ final class StateCoder {
    * state and the track's later ones in the frame.
    */
   TrackState codeUpdate(int slot, TrackState state, int remainingCount) {
-    codeNewEpoch(slot, state);
+    EpochTimeCoder epochTimeCoder = stream.epochTimeCoder;
+    if (epochTimeCoder == null) {
+      codeNewEpoch(slot, state);
+    }
     Observation previous = dictionary.getObservation(slot);
     RoundingSteps steps = dictionary.getRoundingSteps(slot, stream.precision);
     int fieldMask = ObservationFields.getFieldMask(previous);
@@ -89,6 +92,9 @@ final class StateCoder {
     Observation observation =
         updateCoder.codeObservation(slot, state.observation(), previous, fieldMask, steps);
     dictionary.setObservation(slot, version, observation);
+    if (epochTimeCoder != null) {
+      dictionary.setOwnership(slot, codePairByTime(epochTimeCoder, slot, state, observation, true));
+    }
     return stream.coder.isEncoding() ? state : dictionary.createState(slot, version, observation);
   }
 
@@ -100,6 +106,19 @@ final class StateCoder {
     if (newPair != pair) {
       dictionary.setOwnership(slot, newPair);
     }
+  }
+
+  private long codePairByTime(
+      EpochTimeCoder coder, int slot, TrackState state, Observation observation, boolean isNew) {
+    long pair =
+        coder.codePair(
+            OwnershipCoder.getPair(state),
+            dictionary.getOwnership(slot),
+            dictionary.getShard(slot),
+            observation.time(),
+            isNew);
+    stream.attributeBits(CodeLengths.Part.EXCEPTIONS);
+    return pair;
   }
 
   private TrackState codeExceptionalUpdate(
@@ -156,6 +175,13 @@ final class StateCoder {
     if ((exceptions & ExceptionCoder.ATTRIBUTES_CHANGED) != 0) {
       attributes = attributeCoder.codeFacts(state.attributes(), attributes, observation.time(), -1);
       stream.attributeBits(CodeLengths.Part.EXCEPTIONS);
+    }
+    EpochTimeCoder epochTimeCoder = stream.epochTimeCoder;
+    if (epochTimeCoder != null && (exceptions & ExceptionCoder.OWNERSHIP_CHANGED) != 0) {
+      epochTimeCoder.addPair(pair, dictionary.getShard(slot), observation.time());
+    } else if (epochTimeCoder != null) {
+      boolean isNew = (exceptions & ExceptionCoder.OBSERVATION_UNCHANGED) == 0;
+      pair = codePairByTime(epochTimeCoder, slot, state, observation, isNew);
     }
     return createState(
         state,

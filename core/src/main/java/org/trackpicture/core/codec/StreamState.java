@@ -47,6 +47,9 @@ final class StreamState {
   /** If positive, the frame has a track only if that has changed within this time. */
   int maxAgeMillis;
 
+  /** See {@link TrackEncoder#enableEpochTimes}. Its learned state follows all others. */
+  @Nullable EpochTimeCoder epochTimeCoder;
+
   /** All value models share it, because most have only a few contexts. */
   private final ContextTable valueTable = createTable();
 

@@ -24,6 +24,7 @@ public final class TrackEncoder {
   private final TrackStream stream;
   private StreamState.Model model;
   private int group;
+  private boolean hasEpochTimes;
 
   public TrackEncoder(Precision precision) {
     this(precision, null, null);
@@ -66,6 +67,14 @@ public final class TrackEncoder {
   }
 
   /**
+   * Lets the full model predict each update's epoch from its time, and keeps what it has learned.
+   * The decoder needs cluster version 8.
+   */
+  public void enableEpochTimes() {
+    hasEpochTimes = true;
+  }
+
+  /**
    * Says that later frames serve only one subset of the tracks, such as a priority class, or all
    * tracks if {@code group} is 0. The tracks of other subsets then cost almost nothing to skip. It
    * is only a hint: any frame can hold any track.
@@ -104,6 +113,7 @@ public final class TrackEncoder {
     plan.time = frameTime;
     plan.extraMillis = extraMillis;
     plan.group = group;
+    plan.hasEpochTimes = hasEpochTimes && model == StreamState.Model.FULL;
     stream.coder.startCoding(true, new byte[16 + 3 * plan.getUpdateCount()]);
     stream.codeFrame(plan, (slot, state) -> {});
     return stream.coder.finishEncoding();

@@ -1,5 +1,7 @@
 package org.trackpicture.core.codec;
 
+import static org.trackpicture.core.wire.MalformedDataException.checkLimit;
+
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.StreamState.Model;
 import org.trackpicture.core.track.Precision;
@@ -12,6 +14,9 @@ import org.trackpicture.core.wire.MalformedDataException;
 final class TrackStream {
   private static final int FORMAT_VERSION = 3;
   private static final Model[] MODELS = Model.values();
+
+  /** In place of a model's ordinal: the full model, with an {@link EpochTimeCoder} added. */
+  private static final int EPOCH_TIMES = MODELS.length;
 
   final Precision precision;
   final TrackDictionary dictionary;
@@ -32,8 +37,11 @@ final class TrackStream {
   ByteWriter writeModels(ByteWriter writer) {
     writer.writeBoolean(frameCoder != null);
     if (frameCoder != null) {
-      writer.writeEnum(frameCoder.stream.model).writeSigned(frameCoder.stream.frameTime);
-      frameCoder.stream.learnedStates.forEach(learned -> learned.writeTo(writer));
+      StreamState state = frameCoder.stream;
+      writer
+          .writeByte(state.epochTimeCoder == null ? state.model.ordinal() : EPOCH_TIMES)
+          .writeSigned(state.frameTime);
+      state.learnedStates.forEach(learned -> learned.writeTo(writer));
     }
     return writer;
   }
@@ -41,7 +49,11 @@ final class TrackStream {
   /** The counterpart of {@link #writeModels}. */
   void readModels(ByteReader reader) {
     if (reader.readBoolean()) {
-      frameCoder = createFrameCoder(reader.readEnum(MODELS));
+      int ordinal = checkLimit("model", reader.readByte(), EPOCH_TIMES);
+      frameCoder = createFrameCoder(ordinal == EPOCH_TIMES ? Model.FULL : MODELS[ordinal]);
+      if (ordinal == EPOCH_TIMES) {
+        addEpochTimeCoder();
+      }
       frameCoder.stream.frameTime = reader.readSigned();
       frameCoder.stream.learnedStates.forEach(learned -> learned.readFrom(reader));
     }
@@ -65,9 +77,18 @@ final class TrackStream {
 
   /** Codes a frame up to its end marker. A change of the model resets the models. */
   void codeFrame(FramePlan plan, TrackDecoder.StateHandler handler) {
-    if (coder.codeRareFlag(frameCoder == null || frameCoder.stream.model != plan.model)) {
-      frameCoder = createFrameCoder(codeFormat(plan.model));
-    } else if (frameCoder == null) {
+    StreamState state = frameCoder == null ? null : frameCoder.stream;
+    boolean resetsModels = state == null || state.model != plan.model;
+    if (coder.codeRareFlag(
+        resetsModels || (state != null && plan.hasEpochTimes && state.epochTimeCoder == null))) {
+      int ordinal = codeFormat(resetsModels ? plan.model.ordinal() : EPOCH_TIMES);
+      if (ordinal == EPOCH_TIMES) {
+        addEpochTimeCoder();
+      } else {
+        frameCoder = createFrameCoder(MODELS[ordinal]);
+      }
+    }
+    if (frameCoder == null) {
       throw new MalformedDataException("the first frame of a track stream must reset the models");
     }
     frameCoder.codeFrame(plan, handler);
@@ -77,15 +98,23 @@ final class TrackStream {
     return new FrameCoder(new StreamState(model, precision, coder, dictionary, codeLengths));
   }
 
-  private Model codeFormat(Model model) {
+  private void addEpochTimeCoder() {
+    StreamState state = frameCoder == null ? null : frameCoder.stream;
+    if (state == null || state.model != Model.FULL || state.epochTimeCoder != null) {
+      throw new MalformedDataException("epoch times need a full model that does not have them");
+    }
+    state.epochTimeCoder = new EpochTimeCoder(state);
+  }
+
+  private int codeFormat(int modelOrdinal) {
     int expectedFormat = FORMAT_VERSION << 2 | precision.ordinal();
     long format = coder.codeRawBits(expectedFormat, 6);
-    int ordinal = (int) coder.codeRawBits(model.ordinal(), 2);
-    if (format != expectedFormat || ordinal >= MODELS.length) {
+    int ordinal = (int) coder.codeRawBits(modelOrdinal, 2);
+    if (format != expectedFormat) {
       throw new MalformedDataException(
           "track stream has format version %d, precision ordinal %d and model %d, expected %d and %d"
               .formatted(format >> 2, format & 3, ordinal, FORMAT_VERSION, precision.ordinal()));
     }
-    return MODELS[ordinal];
+    return ordinal;
   }
 }

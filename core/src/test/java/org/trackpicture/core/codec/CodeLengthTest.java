@@ -110,6 +110,25 @@ class CodeLengthTest {
     assertThat(8.0 * frame.length / TRACK_COUNT).isLessThan(1);
   }
 
+  /** A sweep after a loss has states of three epochs, in no order. The choice has 1.6 bits. */
+  @Test
+  void epochFollowsFromTheTimeOfTheObservation() {
+    encoder.setMinimizesBits(true);
+    encoder.enableEpochTimes();
+    for (int version = 1; version <= 5; version++) {
+      int startTime = 90 * version;
+      int newVersion = version;
+      sendTracks(
+          index -> {
+            int time = startTime + random.nextInt(90);
+            Observation observation = FIRST_OBSERVATION.withTime(time);
+            return new TrackState(
+                "post/" + index, newVersion, time / 30, 0, observation, Attributes.NONE, false);
+          });
+    }
+    assertThat(getBitsPerTrack(Part.EXCEPTIONS)).isLessThan(1.5);
+  }
+
   /** Both shards start with one epoch and owner. Without the shard, the choice would take 1 bit. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

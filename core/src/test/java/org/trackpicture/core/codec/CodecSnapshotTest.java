@@ -2,6 +2,7 @@ package org.trackpicture.core.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,9 @@ class CodecSnapshotTest {
       TrackEncoder original = new TrackEncoder(Precision.STANDARD);
       original.setMinimizesBits(true);
       for (int round = 0; round < 10; round++) {
+        if (round == 5) {
+          original.enableEpochTimes();
+        }
         CodecSnapshot snapshot = original.createSnapshot();
         List<byte[]> frames =
             IntStream.range(0, round)
@@ -52,6 +56,24 @@ class CodecSnapshotTest {
               .as("seed %d, round %d", seed, round)
               .isEqualTo(original.encodeFrame(states, clockMillis, holdMillis));
         }
+      }
+    }
+  }
+
+  @Test
+  void epochTimesCanStartAtAnyFrame() {
+    for (int seed = 0; seed < 20; seed++) {
+      RandomHistory history = new RandomHistory(seed, Precision.STANDARD);
+      TrackEncoder encoder = new TrackEncoder(Precision.STANDARD);
+      TrackDecoder decoder = new TrackDecoder(Precision.STANDARD);
+      encoder.setMinimizesBits(true);
+      for (int round = 0; round < 40; round++) {
+        if (round == seed) {
+          encoder.enableEpochTimes();
+        }
+        List<TrackState> states = history.createFrame();
+        assertThat(new HashSet<>(decoder.decodeFrame(encoder.encodeFrame(states))))
+            .isEqualTo(new HashSet<>(states));
       }
     }
   }

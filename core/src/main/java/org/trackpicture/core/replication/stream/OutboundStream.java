@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.codec.TrackEncoder;
@@ -353,6 +354,9 @@ final class OutboundStream {
       confirmationEndMillis = nowMillis + CONFIRMATION_MILLIS;
     }
     encoder.setMinimizesBits(view.hasRadioEnd(getPeerId()));
+    if (view.getRoster().clusterVersion() >= ClusterVersions.V8) {
+      encoder.enableEpochTimes();
+    }
     filters.rebalanceIfDue(replica, linkBytesPerSecond, nowMillis);
     boolean isScanning =
         scanner.continueScans(
