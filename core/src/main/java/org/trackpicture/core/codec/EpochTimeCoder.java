@@ -31,10 +31,13 @@ final class EpochTimeCoder {
     model = stream.createModel();
     unitMillis = stream.precision.millisPerTimeUnit;
     ShardMap shardMap = stream.dictionary.shardMap;
-    entries = stream.createLearnedArray(getOffset(shardMap == null ? 1 : shardMap.getShardCount()), 0);
+    entries =
+        stream.createLearnedArray(getOffset(shardMap == null ? 1 : shardMap.getShardCount()), 0);
   }
 
-  /** Returns whether {@link #codePair} can code the change from {@code previous} to {@code pair}. */
+  /**
+   * Returns whether {@link #codePair} can code the change from {@code previous} to {@code pair}.
+   */
   boolean canCodePair(long pair, long previous, int shard) {
     return pair == previous || (pair > previous && containsPair(pair, shard));
   }

@@ -347,6 +347,14 @@ public final class LinkLayer implements Links {
   }
 
   @Override
+  public void sendUrgentMessage(int peerId, ChannelMessage message) {
+    sendMessage(peerId, message);
+    if (isPeer(peerId)) {
+      getLink(peerId).getSession().outbound.expeditePicture();
+    }
+  }
+
+  @Override
   public void sendUnorderedMessage(int peerId, ChannelMessage message) {
     if (isPeer(peerId)) {
       getLink(peerId).getSession().outbound.unorderedMessage = message.toByteArray();

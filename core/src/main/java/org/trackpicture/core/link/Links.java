@@ -26,6 +26,14 @@ public interface Links {
   }
 
   /**
+   * Sends a {@code message} of the picture, and those that wait before it, with the priority of
+   * {@link Channel#CONTROL}.
+   */
+  default void sendUrgentMessage(int peerId, ChannelMessage message) {
+    sendMessage(peerId, message);
+  }
+
+  /**
    * Attaches a short {@code message} of the picture to the next one, and delivers it even while
    * earlier ones are missing. It replaces one that has not left. Later ordered messages follow it.
    */

@@ -52,6 +52,7 @@ final class SegmentSender {
   private long nextSequence = 1;
   private long queuedBytes;
   private long unacknowledgedBytes;
+  private long urgentPictureBytes;
 
   SegmentSender(TrafficCounters counters) {
     this.counters = counters;
@@ -67,6 +68,16 @@ final class SegmentSender {
 
   long getQueuedBytes(Channel channel) {
     return queues[channel.ordinal()].getByteCount();
+  }
+
+  /** See {@link Links#sendUrgentMessage}. */
+  void expeditePicture() {
+    urgentPictureBytes = getQueuedBytes(Channel.PICTURE);
+  }
+
+  /** Returns whether {@link #createSegment} has bytes of {@code priority}. */
+  boolean hasQueuedBytes(Channel priority) {
+    return getQueuedBytes(priority) > 0 || (priority == Channel.CONTROL && urgentPictureBytes > 0);
   }
 
   long getQueuedBytes() {
@@ -138,10 +149,13 @@ final class SegmentSender {
   Segment createSegment(Channel priority, long nowMillis) {
     long sequence = nextSequence++;
     ByteWriter payload = new ByteWriter();
-    int endIndex = priority == Channel.CONTROL ? 1 : CHANNELS.length;
-    for (int index = priority.ordinal(); index < endIndex; index++) {
+    for (int index = priority.ordinal(); index < CHANNELS.length; index++) {
+      boolean isPicture = CHANNELS[index] == Channel.PICTURE;
+      if (priority == Channel.CONTROL && index > 0 && !(isPicture && urgentPictureBytes > 0)) {
+        continue;
+      }
       long previousByteCount = queues[index].getByteCount();
-      int prefixBytes = CHANNELS[index] == Channel.PICTURE ? unorderedMessage.length : 0;
+      int prefixBytes = isPicture ? unorderedMessage.length : 0;
       if (previousByteCount > 0
           && payload.getLength() + prefixBytes + MIN_CHUNK_BYTES <= Segment.MAX_PAYLOAD_BYTES) {
         if (prefixBytes > 0) {
@@ -153,6 +167,7 @@ final class SegmentSender {
         lastSequences[index] = sequence;
         int chunkBytes = (int) (previousByteCount - queues[index].getByteCount());
         queuedBytes -= chunkBytes;
+        urgentPictureBytes -= isPicture ? chunkBytes : 0;
         counters.sent.addChunk(CHANNELS[index], chunkBytes);
       }
     }

@@ -124,7 +124,7 @@ final class Session {
     Segment segment = isSilent ? null : outbound.pollLost(priority, nowMillis);
     if (segment != null) {
       retransmitSegment(segment, nowMillis);
-    } else if (outbound.getQueuedBytes(priority) > 0
+    } else if (outbound.hasQueuedBytes(priority)
         && (isControl || isSegmentDue(nowMillis))
         && outbound.isWindowOpen(priority, getWindowBytes())) {
       if (outbound.getQueuedBytes(Channel.PICTURE) > 0) {

@@ -42,6 +42,37 @@ class PacingTest {
     assertThat(radio.links.getMeasuredKbps()).isEqualTo(RADIO.kbps());
   }
 
+  @Test
+  void urgentPictureMessagePassesAFullUplinkAndKeepsItsOrder() {
+    TestNetwork network = new TestNetwork(1, SATELLITE.withLoss(0), RADIO.withLoss(0));
+    Node radio = network.getNode(1);
+    network.runFor(3_000);
+    radio.sendMessage(0, Channel.LOG, 200_000);
+    network.runFor(1_000);
+
+    int firstId = radio.sendMessage(0, Channel.PICTURE, 20);
+    byte[] bytes = radio.createMessage(2_500);
+    radio.links.sendUrgentMessage(
+        0,
+        new ChannelMessage() {
+          @Override
+          public Channel getChannel() {
+            return Channel.PICTURE;
+          }
+
+          @Override
+          public byte[] toByteArray() {
+            return bytes;
+          }
+        });
+    // Propagation takes 175 ms, and the message 90 ms.
+    network.runFor(350);
+
+    assertThat(network.getNode(0).getDeliveries(Channel.PICTURE))
+        .extracting(TestNetwork.Delivery::messageId)
+        .containsExactly(firstId, firstId + 1);
+  }
+
   private static void fillImmediateCapacity(Node sender, int peerId) {
     int lengthPrefixAndChunkHeaderBytes = 12;
     int length = sender.links.getImmediateCapacityBytes(peerId) - lengthPrefixAndChunkHeaderBytes;

@@ -216,13 +216,17 @@ final class TestNetwork {
      * Sends at least 12 bytes that carry their id, their send time and a pattern. Returns the id.
      */
     int sendMessage(int peerId, Channel channel, int length) {
+      links.sendMessage(peerId, channel, createMessage(length));
+      return messageCount;
+    }
+
+    byte[] createMessage(int length) {
       ByteBuffer buffer =
           ByteBuffer.allocate(Math.max(12, length)).putInt(++messageCount).putLong(nowMillis);
       while (buffer.hasRemaining()) {
         buffer.put((byte) (messageCount * 31 + buffer.position()));
       }
-      links.sendMessage(peerId, channel, buffer.array());
-      return messageCount;
+      return buffer.array();
     }
 
     /** Sends as much as the link takes, as the picture does during a resync. */

@@ -103,7 +103,7 @@ final class BackupRequester {
         IntStream.range(0, context.replica().getShardCount())
             .mapToObj(shard -> context.replica().getShard(shard).getWatermark())
             .toList();
-    links.sendMessage(
+    links.sendUrgentMessage(
         backupId,
         new HandshakeMessage.Resume(
             stream.epoch,
