@@ -116,7 +116,10 @@ export class ClusterFixture {
     const page = await this.openUrl(
       `${this.cluster.getClient(postName).url}/#token=${this.cluster.token}&${view}`,
     );
-    await page.waitForText("#post-state", /Live|Playback/);
+    await page.waitForText(
+      "#post-state",
+      new URLSearchParams(view).has("at") ? /Playback/ : /Live/,
+    );
     return page;
   }
 }

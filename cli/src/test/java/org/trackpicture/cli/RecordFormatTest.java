@@ -1,5 +1,9 @@
 package org.trackpicture.cli;
 
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.facts.MergeState;
+import org.trackpicture.core.facts.Position;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -92,6 +96,21 @@ class RecordFormatTest {
         .map(request -> ByteWriter.encode(writer -> PackedCodec.write((Record) request, writer)))
         .map(HexFormat.of()::formatHex)
         .containsExactly("170161070301036b696dd40f0100", "070161036b696dd40f");
+  }
+
+  /** The expected bytes were written by release 0.4.0. */
+  @Test
+  void mergeWithoutAliasPositionHasTheReleasedBytes() {
+    Position position =
+        new Position(new Observation(10, 540, 180, 0, 0, 0), Quality.NONE, "radar", 0, true);
+    MergeState merge =
+        new MergeState(
+            "b", "", 1_000, MergeState.Phase.MERGED, new Origin("kim", 1_000), false, position);
+
+    assertThat(ByteWriter.encode(writer -> PackedCodec.write(merge, writer)))
+        .asHexString()
+        .isEqualToIgnoringCase(
+            "5d0162d40f010301036b696d041714b808e8020202020000000000000105726164617201");
   }
 
   @ParameterizedTest

@@ -58,12 +58,14 @@ class RollingUpgradeIT {
         replaceBuild(name, THIS_BUILD);
       }
       assertThat(cluster.getStatus("osprey").path("cluster_version").asInt()).isEqualTo(7);
+      checkCancellationOfAnotherSource("version7", "");
       waitUntil(() -> archive.runSuccessfully("admin finalize-upgrade"));
       for (String name : POST_NAMES) {
         waitUntil(
             () -> assertThat(cluster.getStatus(name).path("cluster_version").asInt()).isEqualTo(8));
       }
       changeAndCheckTracks("merlin");
+      checkCancellationOfAnotherSource("version8", "emergency");
 
       stopPost("osprey");
       cluster.startPosts(cluster.release, List.of("osprey"));
@@ -171,11 +173,31 @@ class RollingUpgradeIT {
                 .anyMatch(version -> version.path("alert").asBoolean()));
   }
 
-  /** A request whose result is unknown is repeated, and is then superseded. */
+  /** From cluster version 8, a sensor's removal without a kind ends only its own alerts. */
+  private void checkCancellationOfAnotherSource(String id, String expectedAlertKind) {
+    saveRequest("osprey", "POST", "/v1/reports", createReport(id, "a-u-G"));
+    saveRequest("osprey", "POST", "/v1/reports", createReport(id, "b-a-o-tbl"));
+    String cancellation =
+        "{\"cancel\":\"any\",\"withdrawn_at\":" + System.currentTimeMillis() + "}";
+    saveRequest("sensor", "osprey", "PUT", "/v1/withdrawals/" + id, cancellation);
+    // A picture that has this later amendment also has the cancellation.
+    saveRequest("osprey", "PATCH", "/v1/tracks/" + id, "{\"affiliation\":\"hostile\"}");
+    expectedTracks.put(id, "hostile " + expectedAlertKind + " []");
+    waitUntil(() -> assertThat(describeTracks(cluster, "osprey")).isEqualTo(expectedTracks));
+    // The federate runs 0.4.0, whose rule ends the alert in both versions.
+    saveRequest("osprey", "DELETE", "/v1/tracks/" + id, "");
+    expectedTracks.remove(id);
+  }
+
   private void saveRequest(String name, String method, String path, String body) {
+    saveRequest("operator", name, method, path, body);
+  }
+
+  /** A request whose result is unknown is repeated, and is then superseded. */
+  private void saveRequest(String role, String name, String method, String path, String body) {
     waitUntil(
         () ->
-            assertThat(cluster.sendRequest(name, method, path, body))
+            assertThat(cluster.sendRequest(role, name, method, path, body))
                 .as("%s %s at %s", method, path, name)
                 .singleElement()
                 .matches(result -> result.path("status").asText().matches("saved|superseded")));

@@ -125,6 +125,7 @@ class TrackQuotaTest {
     assertThat(createUntilRefused("beacon", 2)).isEqualTo(RefusalDetail.Template.SOURCE_SHARE);
     assertThat(submitLongLabel("t0")).isInstanceOf(Result.Refused.class);
     assertThat(submitReport("t0", "beacon")).isInstanceOf(Result.Saved.class);
+    assertThat(submitAlert("t0")).isInstanceOf(Result.Saved.class);
   }
 
   @Test

@@ -113,7 +113,12 @@ public final class HistoryBenchmark {
         });
     printTimes(
         "picture at a time",
-        index -> reader.readPicture(durationMillis * (index + 1) / READ_COUNT, track -> {}));
+        index -> {
+          long timeMillis = durationMillis * (index + 1) / READ_COUNT;
+          if (!reader.readPicture(timeMillis, track -> {})) {
+            throw new IllegalStateException("the history has no picture at " + timeMillis + " ms");
+          }
+        });
     List<TrackState> lastPicture = new ArrayList<>();
     reader.readPicture(durationMillis, lastPicture::add);
     if (lastPicture.size() != liveTracksById.size()
