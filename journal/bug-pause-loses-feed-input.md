@@ -12,8 +12,9 @@ although its lines have no second.
 stated regularly stands still during a silence of over 50 s. Other undated backlogs are discarded after a pause of 5 s. A repeated
 or invalid SBS position still raises its signal.
 
-**Rejected or failed.** An undated connection is still closed after 50 s of silence, and a sender that never reads loses its next
-write. Keeping it open would have to discard every position of a slow sender, because a stall looks the same.
+**Rejected or failed.** An undated connection is still closed after 50 s of silence. Keeping it open would have to discard every position
+of a slow sender, because a stall looks the same. An orderly close let the next write of a sender that never reads succeed, and lost it.
+The close is now a reset, so that write fails (`FeedInputHandlerTest.closeAfterSilenceResetsTheConnection`). What a stalled path holds is still discarded.
 
 **Test.** `FeedServerTest.connectionToASourceHasKeepaliveAndNoReadTimeout`,
 `LogClockTest.messageThatHasWaitedKeepsTheTimeOfItsClock`, `BacklogDetectorTest`,

@@ -12,7 +12,7 @@ import org.trackpicture.server.report.Distress;
 
 /**
  * One sensor's distress signals. A record has several fields that can signal distress, and can omit
- * any of them, so a signal lasts until each field that raised it has denied it.
+ * any of them, so a signal lasts until each field that raised it, or the squawk from which that follows, has denied it.
  */
 final class AsterixSignals {
   private static final int MAX_TRACK_COUNT = 10_000;
@@ -55,12 +55,19 @@ final class AsterixSignals {
       return;
     }
     Map<SignalField, Distress> distressByField = new EnumMap<>(SignalField.class);
-    if (signal != null && !endsSquawk(signal, target)) {
+    if (signal != null) {
       distressByField.putAll(signal.distressByField());
-      distressByField.keySet().removeIf(field -> deniesSignal(signal, field, sensed));
+      distressByField
+          .keySet()
+          .removeIf(
+              field -> endsWithSquawk(signal, field, target) || deniesSignal(signal, field, sensed));
     }
     distressByField.putAll(target.getDistressByField());
     if (!target.hasDistress() && signal != null && !distressByField.isEmpty()) {
+      if (timeMillis >= signal.heardAtMillis()) {
+        signalsByTrack.replace(
+            trackId, new Signal(trackId, distressByField, signal.heardAtMillis(), signal.former()));
+      }
       return;
     }
     Signal former = signal == null ? null : signal.former();
@@ -105,10 +112,14 @@ final class AsterixSignals {
     return new Signal(trackId, Map.of(field, shown), 0, null);
   }
 
-  /** A transponder derives the other fields from an emergency squawk. */
-  private static boolean endsSquawk(Signal signal, AsterixTarget target) {
-    return signal.distressByField().containsKey(SignalField.SQUAWK)
-        && target.statesField(SignalField.SQUAWK);
+  /** A transponder derives its flag and one emergency state from an emergency squawk. */
+  private static boolean endsWithSquawk(Signal signal, SignalField field, AsterixTarget target) {
+    Distress squawked = signal.distressByField().get(SignalField.SQUAWK);
+    return squawked != null
+        && target.statesField(SignalField.SQUAWK)
+        && (field == SignalField.SQUAWK
+            || field == SignalField.FLAG
+            || signal.distressByField().get(field) == squawked.toEmergencyState());
   }
 
   /**

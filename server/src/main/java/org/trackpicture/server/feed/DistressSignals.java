@@ -1,5 +1,7 @@
 package org.trackpicture.server.feed;
 
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Alert;
@@ -25,6 +27,18 @@ public final class DistressSignals {
 
   /** An alert that the picture does not show after this time is raised again. */
   private static final long MIN_RETRY_MILLIS = 1_000;
+
+  /** The copies of one message through several receivers arrive within this time. */
+  private static final long COPY_SPREAD_MILLIS = 5_000;
+
+  /** The kinds of a track's last signal, and the time of its first message. It outlasts the end. */
+  private record Onset(Set<Distress> distresses, long timeMillis) {
+    /** A transponder also sets its flag during each other signal. */
+    boolean canHaveSent(Distress distress, long messageMillis) {
+      return (distresses.contains(distress) || distress == Distress.GENERAL)
+          && messageMillis >= timeMillis - COPY_SPREAD_MILLIS;
+    }
+  }
 
   /**
    * A track's latest signal, which is null once it has ended.
@@ -62,6 +76,10 @@ public final class DistressSignals {
   }
 
   private final Map<String, State> statesByTrack = new LruMap<>(MAX_TRACK_COUNT);
+  private final Map<String, Onset> onsetsByTrack = new LruMap<>(MAX_TRACK_COUNT);
+
+  /** The first time of each run of messages that all precede the end of their track's signal. */
+  private final Map<String, Long> lateSinceMillisByTrack = new LruMap<>(MAX_TRACK_COUNT);
 
   /** Returns the track's signal, or null. */
   public @Nullable Distress getSignal(String trackId, Output sink) {
@@ -81,7 +99,7 @@ public final class DistressSignals {
 
   /**
    * Reads a message that states {@code distress}, or if that is null, that there is none. Returns
-   * false if the message is older than the track's last one.
+   * false if the message is obsolete.
    */
   public boolean reportSignal(
       String trackId,
@@ -92,11 +110,16 @@ public final class DistressSignals {
       Output sink) {
     State state = distress == null ? findState(trackId, sink) : statesByTrack.get(trackId);
     long elapsedMillis = state == null ? Long.MAX_VALUE : timeMillis - state.statedAtMillis();
-    // A delayed message is obsolete. A larger step back comes from a wrong clock.
-    if (elapsedMillis < 0 && elapsedMillis > -VALIDITY_MILLIS) {
-      return false;
-    }
     Distress active = state == null ? null : state.distress();
+    // A larger step back always comes from a wrong clock.
+    if (elapsedMillis < 0 && elapsedMillis > -VALIDITY_MILLIS) {
+      if (active != null || !canBeNewSignal(trackId, distress, timeMillis)) {
+        return false;
+      }
+      // Stated before the cancellation and received after it, the alert is marked as uncertain.
+      state = null;
+    }
+    lateSinceMillisByTrack.remove(trackId);
     if (distress == null) {
       if (state != null && active != null) {
         long endMillis = dateEvent(state, timeMillis);
@@ -122,10 +145,29 @@ public final class DistressSignals {
       raised = ageMillis < REPEAT_INTERVAL_MILLIS ? active : distress;
       retryMillis = Math.max(MIN_RETRY_MILLIS, Math.min(2 * pendingMillis, REPEAT_INTERVAL_MILLIS));
     }
+    Onset onset = active == null ? null : onsetsByTrack.get(trackId);
+    if (onset == null) {
+      onsetsByTrack.put(trackId, new Onset(EnumSet.of(raised), timeMillis));
+    } else {
+      onset.distresses().add(raised);
+    }
     long alertMillis = dateEvent(state, timeMillis);
     statesByTrack.put(trackId, new State(raised, timeMillis, alertMillis, retryMillis));
     sink.onReport(raised.createAlert(trackId, alertMillis, description), isDated);
     return true;
+  }
+
+  /**
+   * Judges a message that precedes the end of its track's signal: it is delayed, or its clock has
+   * stepped back. It counts as delayed only if the ended signal can have sent it, and the track's
+   * messages have not been late for longer than copies are.
+   */
+  private boolean canBeNewSignal(String trackId, @Nullable Distress distress, long timeMillis) {
+    long lateSinceMillis = lateSinceMillisByTrack.merge(trackId, timeMillis, Math::min);
+    Onset onset = onsetsByTrack.get(trackId);
+    return distress != null
+        && (timeMillis - lateSinceMillis >= COPY_SPREAD_MILLIS
+            || (onset != null && !onset.canHaveSent(distress, timeMillis)));
   }
 
   /** A backlog's messages can share one time, but each alert or end must follow the last one. */

@@ -1,5 +1,6 @@
 package org.trackpicture.server.feed;
 
+import io.netty.channel.ChannelOption;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelException;
@@ -101,6 +102,8 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
       // After the post's own pause, the connection was not silent.
       if (!backlog.isDraining()) {
         onEvent("idle_timeout");
+        // After a reset, the next write of a sender that never reads fails, and is not lost unseen.
+        context.channel().config().setOption(ChannelOption.SO_LINGER, 0);
         context.close();
       }
     }

@@ -65,6 +65,16 @@ public enum Distress {
     return compareTo(GENERAL) < 0;
   }
 
+  /** Returns the emergency state that a transponder derives from this signal. */
+  public Distress toEmergencyState() {
+    return switch (this) {
+      case SQUAWK_7700 -> GENERAL;
+      case SQUAWK_7600 -> NO_COMMUNICATIONS;
+      case SQUAWK_7500 -> UNLAWFUL_INTERFERENCE;
+      default -> this;
+    };
+  }
+
   static @Nullable Distress fromEmergencyName(String name) {
     return fromEmergencyState(STATE_NAMES.indexOf(name.toLowerCase(Locale.ROOT)) + 1);
   }

@@ -46,6 +46,19 @@ class AsterixIdentityTest {
     assertThat(getRemovals()).isEmpty();
   }
 
+  /** The states are radio failure, which the squawk 7600 implies, minimum fuel and downed. */
+  @ParameterizedTest
+  @CsvSource({"4, 1", "3, 0", "6, 0"})
+  void ordinarySquawkEndsOnlyTheStateThatFollowsFromItsSquawk(int state, int expectedCount) {
+    sendTrack(0, 54, "9=0f80 11=0110000" + state);
+    sendTrack(4, 54, "9=0f80");
+    sendTrack(8, 54, "9=0280");
+    assertThat(getRemovals()).hasSize(expectedCount);
+
+    sendTrack(12, 54, "9= 11=01100000");
+    assertThat(getRemovals()).containsExactly("cancel " + NUMBER_ID + " EMERGENCY");
+  }
+
   @ParameterizedTest
   @CsvSource({"8, 54.01, 13=0120", "8, 55.2, 13=00", "60, 55.2, 13=00"})
   void numberThatIsReusedDuringAnEmergencyGetsAnotherId(

@@ -1,5 +1,7 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.testing.ExpectedFailure;
+import java.time.LocalTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -103,6 +105,44 @@ class DistressSignalsTest {
     ais.decodeAt(21_000, createStatusSentence(15, 14));
     assertThat(getSignals(ais)).containsExactly(Distress.AIS_BEACON);
     assertThat(getCancellations(ais)).containsExactly("cancel " + BEACON_ID + " EMERGENCY");
+  }
+
+  /**
+   * Each message is its squawk and its stated second, and follows 7700 at 100 s and 1200 at 200 s.
+   * An alert keeps its stated time, so that an owner marks it as uncertain.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "7700/30, 30",
+    "7600/150, 150",
+    "7700/150 7700/152 7700/155, 155",
+    "1200/140 7700/150, 150",
+    "7700/150, ",
+    "7700/98, ",
+    "7700/150 1200/201 7700/155 1200/206 7700/160, "
+  })
+  void signalAfterAClockStepIsRaisedUnlessItFitsTheEndedOne(String messages, Long expectedSecond) {
+    long receiptMillis = 200_000;
+    for (String message : ("7700/100 1200/200 " + messages).split(" ", -1)) {
+      String time = LocalTime.of(8, 0).plusSeconds(Long.parseLong(message.substring(5))).toString();
+      sbs.decodeAt(
+          receiptMillis += 5_000,
+          "MSG,6,1,1,A1,1,2027/01/15,%s,,,,,,,,,,%s,0,0,0,"
+              .formatted(time, message.substring(0, 4)));
+    }
+
+    assertThat(sbs.reports)
+        .map(report -> (report.observedAtMillis() - RecordingSink.NOW_MILLIS) / 1_000)
+        .isEqualTo(expectedSecond == null ? List.of(100L) : List.of(100L, expectedSecond));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sbs-duplicate-address", message = "cancellations")
+  void secondAircraftWithTheSameAddressDoesNotEndAnEmergency() {
+    sbs.decodeAt(0, "MSG,3,1,1,A1,1,,,,,,9000,,,54,18,,,,,,0", createSquawkLine("7700,0,-1"));
+    sbs.decodeAt(1_000, "MSG,3,1,1,A1,1,,,,,,9000,,,55.5,18,,,,,,0", createSquawkLine("1200,0,0"));
+
+    assertThat(getCancellations(sbs)).as("cancellations").isEmpty();
   }
 
   @Test

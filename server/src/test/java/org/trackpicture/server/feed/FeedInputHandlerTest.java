@@ -1,5 +1,14 @@
 package org.trackpicture.server.feed;
 
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.EventLoopGroup;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.ByteBuffer;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -103,6 +112,30 @@ class FeedInputHandlerTest {
     sendPosition("");
     channel.pipeline().fireUserEventTriggered(IdleStateEvent.READER_IDLE_STATE_EVENT);
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  /** After an orderly close, the first write of a sender that never reads would succeed. */
+  @Test
+  void closeAfterSilenceResetsTheConnection() throws Exception {
+    sendPosition("");
+    FeedInputHandler handler = channel.pipeline().get(FeedInputHandler.class);
+    try (ServerSocketChannel listener =
+            ServerSocketChannel.open()
+                .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        SocketChannel sender = SocketChannel.open(listener.getLocalAddress())) {
+      EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+      try {
+        NioSocketChannel connection = new NioSocketChannel(listener.accept());
+        connection.pipeline().addLast(new ChannelInboundHandlerAdapter());
+        eventLoop.register(connection).sync();
+        handler.userEventTriggered(
+            connection.pipeline().firstContext(), IdleStateEvent.READER_IDLE_STATE_EVENT);
+
+        assertThatThrownBy(() -> sender.read(ByteBuffer.allocate(1))).hasMessageContaining("reset");
+      } finally {
+        eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+      }
+    }
   }
 
   private void sendPosition(String suffix) {

@@ -1,5 +1,9 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.core.track.Alert;
+import org.trackpicture.core.track.ObservationHistory;
+import org.trackpicture.core.facts.Sequencer;
+import org.trackpicture.core.ownership.ShardLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -113,6 +117,24 @@ class FeedRestartTest {
     assertThat(getMarks(AIRCRAFT_ID).alerts()).isEmpty();
     sendMessage("first", FeedProtocol.SBS, signal);
     assertThat(getMarks(AIRCRAFT_ID).alerts()).hasSize(1);
+  }
+
+  @Test
+  void emergencyAfterAClockStepIsShownAsUncertain() {
+    runningDecoder = FeedProtocol.SBS.createDecoder(TimeParser.DEFAULT, "");
+    String line = "MSG,6,1,1,A1,1,2027/01/15,%s,,,,,,,,,,%s,0,0,0,";
+    sendMessage("first", FeedProtocol.SBS, line.formatted("08:00:01", "7700"));
+    sendMessage("first", FeedProtocol.SBS, line.formatted("08:00:02", "1200"));
+    sendMessage("first", FeedProtocol.SBS, line.formatted("07:55:03", "7700"));
+
+    ShardLog log = new ShardLog();
+    Sequencer sequencer =
+        new Sequencer(FakePost.SETTINGS, log, 1, 0, () -> 1_000, new ObservationHistory());
+    post.requests.forEach(request -> sequencer.sequenceRequest(request, post.nowMillis));
+
+    assertThat(log.getTrack(AIRCRAFT_ID).attributes().alerts())
+        .singleElement()
+        .matches(Alert::isOrderUncertain);
   }
 
   @Test
