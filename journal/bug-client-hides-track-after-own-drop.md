@@ -14,4 +14,8 @@ would be exact, but needs other bytes between posts.
 
 **Test.** `ReadFailoverTest.trackThatOutlivesAnOwn*`, and `ClientConvergenceIT`.
 
-**Cost.** None. At a post that has yet to receive the drop's version, the client still omits the track.
+**Cost.** None.
+
+**Open.** At a post that has yet to receive the drop's version, the client still omits the track. The result and the older state are the
+same whether the drop has ended the track or not, and showing that state would revive every dropped track at a lagging post. A fix needs
+the flag in the result. `ReadFailoverTest.trackThatOutlivesAnOwnDropIsShownByAPostThatLacksTheDrop` is expected to fail.

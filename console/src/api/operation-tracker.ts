@@ -16,6 +16,8 @@ export interface TrackedOperation {
   isSending: boolean;
   /** Whether any attempt ended `unknown`. A later refusal says nothing about that attempt. */
   hasUnknownAttempt: boolean;
+  /** The post whose outbox had the report, and did not answer before it was sent to another. */
+  unreachablePost?: string;
   /** Absent after a reload, which restarts the monotonic clock. */
   correction?: { getMillis: TimeCorrection; appliedMillis: number };
 }
@@ -28,7 +30,8 @@ export function isOpen({ result, hasUnknownAttempt }: TrackedOperation): boolean
 }
 
 /** What outlives a reload. An operation without a `result` is unknown. */
-type StoredOperation = Operation & Partial<Pick<TrackedOperation, "result" | "hasUnknownAttempt">>;
+type StoredOperation = Operation &
+  Partial<Pick<TrackedOperation, "result" | "hasUnknownAttempt" | "unreachablePost">>;
 
 /** Whether a post's outbox holds the report. */
 export function isQueued({ result }: TrackedOperation): boolean {
@@ -91,8 +94,9 @@ export class OperationTracker {
     private readonly createCorrection: () => TimeCorrection,
   ) {
     this.entries = (storedOperations.readValue() ?? []).map(
-      ({ result, hasUnknownAttempt = true, ...operation }) => ({
+      ({ result, hasUnknownAttempt = true, unreachablePost, ...operation }) => ({
         operation,
+        unreachablePost,
         result: result ?? { status: "unknown" },
         isSending: false,
         hasUnknownAttempt,
@@ -225,9 +229,11 @@ export class OperationTracker {
     this.storedOperations.writeValue(
       this.entries
         .filter(isUnresolved)
-        .map(({ operation, result, hasUnknownAttempt }) =>
-          result?.status === "queued" ? { ...operation, result, hasUnknownAttempt } : operation,
-        ),
+        .map(({ operation, result, hasUnknownAttempt, unreachablePost }) => ({
+          ...operation,
+          unreachablePost,
+          ...(result?.status === "queued" && { result, hasUnknownAttempt }),
+        })),
     );
     this.onChange();
   }

@@ -88,7 +88,7 @@ export class Outbox {
       if (result?.status !== "queued" || result.post === post || this.movingEntries.has(tracked))
         continue;
       const url = directory.findUrl(result.post);
-      void this.moveReport(tracked, url === null ? null : new PostClient(url, token));
+      void this.moveReport(tracked, result.post, url === null ? null : new PostClient(url, token));
     }
   }
 
@@ -116,7 +116,11 @@ export class Outbox {
     this.entries = this.entries.filter((entry) => entry.track_id !== trackId);
   }
 
-  private async moveReport(tracked: TrackedOperation, previous: PostClient | null): Promise<void> {
+  private async moveReport(
+    tracked: TrackedOperation,
+    previousPost: string,
+    previous: PostClient | null,
+  ): Promise<void> {
     this.movingEntries.add(tracked);
     const entry = await Promise.race([
       previous?.findOutboxEntry(tracked.operation.trackId).catch(() => undefined),
@@ -130,6 +134,7 @@ export class Outbox {
       this.applyEntry(tracked, entry);
       return;
     }
+    if (entry === undefined) tracked.unreachablePost = previousPost;
     this.tracker.setResult(tracked, { status: "unknown" });
     await this.tracker.sendAttempt(tracked);
   }
@@ -152,7 +157,12 @@ export class Outbox {
   /** `entry` is what the post of `tracked` has for its track. */
   private applyEntry(tracked: TrackedOperation, entry: OutboxEntry | null): void {
     // A post forgets a finished entry, whatever its result, and another decision can replace one.
-    if (!entry || entry.decided_at > tracked.operation.decidedAtMillis) {
+    // A console enters no alert, and a refused one stays listed after later entries have finished.
+    if (
+      !entry ||
+      entry.decided_at > tracked.operation.decidedAtMillis ||
+      (entry.status === "refused" && entry.cot_type !== undefined)
+    ) {
       this.tracker.removeEntry(tracked);
       return;
     }

@@ -294,6 +294,7 @@ export type OutboxEntry = ManualReport & {
   entered_by: string;
   decided_at: number;
   observed_at: number;
+  cot_type?: string;
 } & (
     | { status: "waiting" | "unknown" | "cancelled" }
     | { status: "saved" | "superseded"; version: number }

@@ -58,6 +58,19 @@ export function describeResult(
   entry: TrackedOperation,
   entries: TrackedOperation[],
 ): { status: string; text: string } {
+  const { status, text } = describeAttempt(entry, entries);
+  if (entry.unreachablePost === undefined) return { status, text };
+  const post = capitalizeText(entry.unreachablePost);
+  return {
+    status,
+    text: `${text} Sent again because ${post} did not answer. Check that nobody has cancelled it there.`,
+  };
+}
+
+function describeAttempt(
+  entry: TrackedOperation,
+  entries: TrackedOperation[],
+): { status: string; text: string } {
   const { result, operation } = entry;
   if (!result) return { status: "pending", text: "Waiting for the owner…" };
   const { status } = result;

@@ -2,8 +2,11 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import type { Operation, TrackChange } from "../../src/api/operation";
 import { MAX_OPEN_OPERATION_COUNT, OperationTracker } from "../../src/api/operation-tracker";
+import { Outbox } from "../../src/api/outbox";
+import type { PostClient } from "../../src/api/post-client";
+import type { PostDirectory } from "../../src/api/post-directory";
 import { StoredValue } from "../../src/api/stored-value";
-import type { UpdateResult } from "../../src/api/types";
+import type { PostStatus, UpdateResult } from "../../src/api/types";
 import { formatMgrs, formatPosition } from "../../src/ui/format";
 import { describeResult } from "../../src/ui/operation-text";
 import { getLabelError, parsePosition } from "../../src/ui/operator-input";
@@ -159,4 +162,38 @@ test("the drop of a local contact replaces its unknown report, and is repeated",
     ["DELETE"],
   );
   assert.deepEqual(getStatuses(tracker), ["saved"]);
+});
+
+async function queueReport(context: TestContext) {
+  const post = createMockPost(context);
+  const tracker = post.createTracker();
+  post.result = { status: "queued", reason: "owner_unreachable", post: "kestrel" };
+  const body = { lat: 54, lon: 18, valid_s: 600 };
+  await tracker.startOperation("t1", { method: "PUT", body, isNewTrack: false }, 0);
+  return { post, tracker, outbox: new Outbox(tracker, () => undefined) };
+}
+
+test("a report that is sent again without its first post's answer says so, also after a reload", async (context) => {
+  const { post, tracker, outbox } = await queueReport(context);
+  post.result = { status: "unknown" };
+  outbox.moveQueuedReports("osprey", { findUrl: () => null } as unknown as PostDirectory, "");
+  await new Promise(setImmediate);
+
+  assert.equal(post.operations.length, 2);
+  for (const { entries } of [tracker, post.createTracker()])
+    assert.match(describeResult(entries[0], entries).text, /because Kestrel did not answer/);
+});
+
+test("an earlier alert's refusal is not the result of a voice report", async (context) => {
+  const { tracker, outbox } = await queueReport(context);
+  const entries = [
+    { track_id: "t1", decided_at: 1, cot_type: "b-a-o-tbl", status: "refused", reason: "too_old" },
+  ];
+  await outbox.refreshEntries(
+    { getOutbox: () => Promise.resolve({ entries }) } as unknown as PostClient,
+    { post: "kestrel", outbox_count: 0, outbox_refused_count: 1 } as PostStatus,
+  );
+
+  assert.equal(outbox.entries.length, 1);
+  assert.deepEqual(getStatuses(tracker), []);
 });

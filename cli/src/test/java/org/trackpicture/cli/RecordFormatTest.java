@@ -1,9 +1,5 @@
 package org.trackpicture.cli;
 
-import org.trackpicture.core.track.Quality;
-import org.trackpicture.core.track.Observation;
-import org.trackpicture.core.facts.MergeState;
-import org.trackpicture.core.facts.Position;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,8 +26,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.facts.LegacyRules;
+import org.trackpicture.core.facts.MergeState;
+import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.ShownAlert;
 import org.trackpicture.core.wire.ByteWriter;

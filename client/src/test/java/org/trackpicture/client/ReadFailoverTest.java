@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** The client moves to the cut-off post when the current one has no answer left. */
 @Timeout(60)
@@ -157,6 +158,17 @@ class ReadFailoverTest {
     assertThat(readStreamUntilLastTrack().contains("a " + version)).isEqualTo(isExpected);
     currentPost.addAnswer(200, track);
     assertThat(client.findTrack("a").isPresent()).isEqualTo(isExpected);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "client-hides-track-after-own-drop", message = "the surviving track")
+  void trackThatOutlivesAnOwnDropIsShownByAPostThatLacksTheDrop() throws IOException {
+    currentPost.addAnswer(200, "{'status':'saved','version':3,'epoch':1,'decided_at':9000}");
+    client.dropTrack("a");
+    // The drop's post had not shown this alert, so version 3 is live.
+    currentPost.addAnswer(200, "{'track_id':'a','version':2,'epoch':1,'alert':true}");
+
+    assertThat(client.findTrack("a").isPresent()).as("the surviving track").isTrue();
   }
 
   @Test

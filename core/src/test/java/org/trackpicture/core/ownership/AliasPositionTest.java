@@ -19,7 +19,14 @@ class AliasPositionTest extends SequencedTrack {
     Position position = getFacts().position();
     MergeState merge =
         new MergeState(
-            ID + "z", "", toMillis(2), MergeState.Phase.MERGING, createOrigin(2), false, null, position);
+            ID + "z",
+            "",
+            toMillis(2),
+            MergeState.Phase.MERGING,
+            createOrigin(2),
+            false,
+            null,
+            position);
 
     submitRequest(new Request.MergeStep(ID, merge, TrackFacts.NONE.withPosition(position)));
 

@@ -38,6 +38,7 @@ import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.metrics.PostMetrics;
 import org.trackpicture.server.outbox.Outbox;
+import org.trackpicture.server.outbox.RetryQueue;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.post.SpareHeap;
 
@@ -91,6 +92,7 @@ public final class ApiServer implements AutoCloseable {
       PostHandle post,
       FanOut fanOut,
       Outbox outbox,
+      RetryQueue retries,
       TrackArchive archive,
       DuplicateMonitor duplicates,
       SpareHeap spareHeap,
@@ -126,6 +128,7 @@ public final class ApiServer implements AutoCloseable {
         new ReportEndpoint(
                 clusterSettings.precision(),
                 post,
+                retries,
                 fanOut.getMarkedTracks(),
                 metrics,
                 accessControl.getAuditLog(),
@@ -185,6 +188,7 @@ public final class ApiServer implements AutoCloseable {
       PostHandle post,
       FanOut fanOut,
       Outbox outbox,
+      RetryQueue retries,
       TrackArchive archive,
       DuplicateMonitor duplicates,
       SpareHeap spareHeap,
@@ -203,6 +207,7 @@ public final class ApiServer implements AutoCloseable {
             post,
             fanOut,
             outbox,
+            retries,
             archive,
             duplicates,
             spareHeap,

@@ -83,8 +83,12 @@ final class ReportBatch {
     return requests;
   }
 
-  /** Returns the cancellations that the requests imply, given their {@code results}. */
-  List<Request> getCancellations(List<Result> results) {
+  boolean hasSignals() {
+    return endings.hasSignals();
+  }
+
+  /** Returns the cancellations that the requests imply, by the index of their request. */
+  Map<Integer, Request> getCancellations(List<Result> results) {
     return endings.getCancellations(results);
   }
 

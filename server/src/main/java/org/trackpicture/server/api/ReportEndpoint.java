@@ -14,15 +14,19 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.server.access.AuditLog;
@@ -32,6 +36,7 @@ import org.trackpicture.server.fanout.MarkedTracks;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.ShownAmendment;
 import org.trackpicture.server.metrics.PostMetrics;
+import org.trackpicture.server.outbox.RetryQueue;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.ColumnMapping;
 import org.trackpicture.server.report.CsvReportReader;
@@ -64,6 +69,7 @@ final class ReportEndpoint {
 
   private final Precision precision;
   private final PostHandle post;
+  private final RetryQueue retries;
   private final MarkedTracks markedTracks;
   private final PostMetrics metrics;
   private final AuditLog auditLog;
@@ -74,6 +80,7 @@ final class ReportEndpoint {
   ReportEndpoint(
       Precision precision,
       PostHandle post,
+      RetryQueue retries,
       MarkedTracks markedTracks,
       PostMetrics metrics,
       AuditLog auditLog,
@@ -81,6 +88,7 @@ final class ReportEndpoint {
       Executor workers) {
     this.precision = precision;
     this.post = post;
+    this.retries = retries;
     this.markedTracks = markedTracks;
     this.metrics = metrics;
     this.auditLog = auditLog;
@@ -251,21 +259,50 @@ final class ReportEndpoint {
           .set("Trackpicture-Ignored-Fields", encodeNames(batch.getIgnoredNames()));
     }
     String mediaType = exchange.selectMediaType(MediaTypes.NDJSON, MediaTypes.JSON);
+    CompletableFuture<List<Result>> pendingResults =
+        timer.submitRequests(exchange, batch.getRequests());
     exchange.continueWhenDone(
-        timer.submitRequests(exchange, batch.getRequests()),
+        batch.hasSignals()
+            ? pendingResults.thenComposeAsync(
+                results -> submitCancellations(exchange, timer, batch, results))
+            : pendingResults,
         results -> {
           metrics.recordSubmitDuration(System.nanoTime() - startNanos);
-          List<Request> cancellations = batch.getCancellations(results);
-          if (!cancellations.isEmpty()) {
-            // While the picture shows the alert, the sender's next record repeats its cancellation.
-            var unused = post.submitRequests(exchange.getCredential().id(), cancellations);
-          }
           exchange.sendResponse(
               HttpResponseStatus.OK,
               mediaType,
               batch.encodeResults(
                   results, mediaType.equals(MediaTypes.JSON), post.getStatus().roster(), metrics));
         });
+  }
+
+  /**
+   * Returns {@code results} once the cancellations that the records imply are stored. Otherwise
+   * those records' results are unknown, so that their sender repeats them.
+   */
+  private CompletableFuture<List<Result>> submitCancellations(
+      Exchange exchange, RequestTimer timer, ReportBatch batch, List<Result> results) {
+    Map<Integer, Request> cancellationsByIndex = batch.getCancellations(results);
+    if (cancellationsByIndex.isEmpty()) {
+      return CompletableFuture.completedFuture(results);
+    }
+    Receipt receipt = new Receipt(Receipt.Channel.API, post.getClusterTimeMillis());
+    return retries
+        .submitCancellations(
+            exchange.getCredential().id(),
+            cancellationsByIndex.values().stream().map(receipt::stampRequest).toList())
+        .completeOnTimeout(false, timer.getRemainingMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(
+            isStored -> {
+              if (isStored) {
+                return results;
+              }
+              List<Result> changed = new ArrayList<>(results);
+              cancellationsByIndex
+                  .keySet()
+                  .forEach(index -> changed.set(index, new Result.Unknown()));
+              return changed;
+            });
   }
 
   /** Returns as many of {@code names} as fit a header, percent-encoded. */

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.server.access.AuditLog;
+import org.trackpicture.server.outbox.LocalRemovals;
 import org.trackpicture.server.post.PostHandle;
 
 /**
@@ -68,6 +69,11 @@ final class RequestTimer {
     return auditLog
         .appendRequest(exchange.getCredential(), exchange.getRemoteAddress(), action, target)
         .thenCompose(unused -> submitRequests(exchange, requests));
+  }
+
+  /** Returns the time until the results must be sent. */
+  long getRemainingMillis() {
+    return Math.max(0, LocalRemovals.RESULT_TIMEOUT_MILLIS - getElapsedMillis());
   }
 
   private long getElapsedMillis() {

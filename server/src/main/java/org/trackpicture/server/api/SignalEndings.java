@@ -1,5 +1,6 @@
 package org.trackpicture.server.api;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +18,22 @@ import org.trackpicture.server.report.SensorReport;
 final class SignalEndings {
   private record Signal(Distress distress, long statedAtMillis) {}
 
+  /** A record that raises {@code distress}, or if that is null, can deny a signal. */
+  private record Statement(
+      int index,
+      String trackId,
+      long timeMillis,
+      @Nullable Distress distress,
+      boolean hasSquawk,
+      boolean hasState) {}
+
   private final MarkedTracks markedTracks;
   private final String source;
 
-  /** The signals that the request has raised or ended so far. An ended one is null. */
-  private final Map<String, @Nullable Signal> signalsByTrack = new HashMap<>();
+  /** What the picture showed before the request, for each track of {@link #statements}. */
+  private final Map<String, @Nullable Signal> shownSignalsByTrack = new HashMap<>();
 
-  private final Map<Integer, Request> cancellationsByIndex = new TreeMap<>();
+  private final List<Statement> statements = new ArrayList<>();
 
   SignalEndings(MarkedTracks markedTracks, String source) {
     this.markedTracks = markedTracks;
@@ -40,22 +50,19 @@ final class SignalEndings {
       return;
     }
     String trackId = report.trackId();
-    long timeMillis = report.observedAtMillis();
-    Signal signal =
-        signalsByTrack.containsKey(trackId)
-            ? signalsByTrack.get(trackId)
-            : findShownSignal(trackId);
-    if (signal != null && timeMillis <= signal.statedAtMillis()) {
-      return;
+    if (!shownSignalsByTrack.containsKey(trackId)) {
+      Signal shown = findShownSignal(trackId);
+      if (shown == null && stated == null) {
+        return;
+      }
+      shownSignalsByTrack.put(trackId, shown);
     }
-    if (stated != null) {
-      signalsByTrack.put(trackId, new Signal(stated, timeMillis));
-    } else if (signal != null && (signal.distress().isSquawk() ? hasSquawk : hasState)) {
-      signalsByTrack.put(trackId, null);
-      cancellationsByIndex.put(
-          index,
-          Request.Withdrawal.createCancellation(trackId, source, timeMillis, AlertKind.EMERGENCY));
-    }
+    statements.add(
+        new Statement(index, trackId, report.observedAtMillis(), stated, hasSquawk, hasState));
+  }
+
+  boolean hasSignals() {
+    return !statements.isEmpty();
   }
 
   private @Nullable Signal findShownSignal(String trackId) {
@@ -68,11 +75,32 @@ final class SignalEndings {
     return null;
   }
 
-  /** Omits the records that {@code results} refuse, because those must change nothing. */
-  List<Request> getCancellations(List<Result> results) {
-    return cancellationsByIndex.entrySet().stream()
-        .filter(entry -> !(results.get(entry.getKey()) instanceof Result.Refused))
-        .map(Map.Entry::getValue)
-        .toList();
+  /**
+   * Returns the cancellations by the index of their record. The records that {@code results} refuse
+   * neither raise nor deny a signal.
+   */
+  Map<Integer, Request> getCancellations(List<Result> results) {
+    Map<String, @Nullable Signal> signalsByTrack = new HashMap<>(shownSignalsByTrack);
+    Map<Integer, Request> cancellationsByIndex = new TreeMap<>();
+    for (Statement statement : statements) {
+      String trackId = statement.trackId();
+      long timeMillis = statement.timeMillis();
+      Signal signal = signalsByTrack.get(trackId);
+      if (results.get(statement.index()) instanceof Result.Refused
+          || (signal != null && timeMillis <= signal.statedAtMillis())) {
+        continue;
+      }
+      if (statement.distress() != null) {
+        signalsByTrack.put(trackId, new Signal(statement.distress(), timeMillis));
+      } else if (signal != null
+          && (signal.distress().isSquawk() ? statement.hasSquawk() : statement.hasState())) {
+        signalsByTrack.remove(trackId);
+        cancellationsByIndex.put(
+            statement.index(),
+            Request.Withdrawal.createCancellation(
+                trackId, source, timeMillis, AlertKind.EMERGENCY));
+      }
+    }
+    return cancellationsByIndex;
   }
 }

@@ -9,11 +9,11 @@ import java.util.TreeSet;
 
 /**
  * Counts the bytes of a table's entries, and selects the one to evict: the least recently changed
- * of the source with the most bytes, so that one sensor cannot displace another. An urgent entry is
- * selected only if no other is left. No operation scans the entries.
+ * of the source with the most bytes, so that one sensor cannot displace another. An entry is
+ * selected only if none of a lower priority is left. No operation scans the entries.
  */
 public final class EvictionOrder {
-  private record ShareKey(boolean isUrgent, String source) {}
+  private record ShareKey(int priority, String source) {}
 
   private record Entry(Share share, int byteCount) {}
 
@@ -31,14 +31,14 @@ public final class EvictionOrder {
   private final Map<ShareKey, Share> sharesByKey = new HashMap<>();
   private final TreeSet<Share> shares =
       new TreeSet<>(
-          Comparator.<Share, Boolean>comparing(share -> share.key.isUrgent())
+          Comparator.<Share>comparingInt(share -> share.key.priority())
               .thenComparingLong(share -> -share.byteCount)
               .thenComparing(share -> share.key.source()));
   private long totalByteCount;
 
-  public void putEntry(String id, String source, boolean isUrgent, int byteCount) {
+  public void putEntry(String id, String source, int priority, int byteCount) {
     removeEntry(id);
-    Share share = sharesByKey.computeIfAbsent(new ShareKey(isUrgent, source), Share::new);
+    Share share = sharesByKey.computeIfAbsent(new ShareKey(priority, source), Share::new);
     share.ids.add(id);
     entriesById.put(id, new Entry(share, byteCount));
     addBytes(share, byteCount);

@@ -38,7 +38,10 @@ final class UnsavedTable {
   void putFacts(UnsavedFacts unsaved) {
     factsById.put(unsaved.trackId(), unsaved);
     evictionOrder.putEntry(
-        unsaved.trackId(), unsaved.getSource(), unsaved.isUrgent(), unsaved.estimateBytes());
+        unsaved.trackId(),
+        unsaved.getSource(),
+        unsaved.isUrgent() ? 1 : 0,
+        unsaved.estimateBytes());
     changeCount.incrementAndGet();
   }
 

@@ -12,7 +12,8 @@ import org.trackpicture.server.report.Distress;
 
 /**
  * One sensor's distress signals. A record has several fields that can signal distress, and can omit
- * any of them, so a signal lasts until each field that raised it, or the squawk from which that follows, has denied it.
+ * any of them, so a signal lasts until each field that raised it, or the squawk from which that
+ * follows, has denied it.
  */
 final class AsterixSignals {
   private static final int MAX_TRACK_COUNT = 10_000;
@@ -60,7 +61,8 @@ final class AsterixSignals {
       distressByField
           .keySet()
           .removeIf(
-              field -> endsWithSquawk(signal, field, target) || deniesSignal(signal, field, sensed));
+              field ->
+                  endsWithSquawk(signal, field, target) || deniesSignal(signal, field, sensed));
     }
     distressByField.putAll(target.getDistressByField());
     if (!target.hasDistress() && signal != null && !distressByField.isEmpty()) {

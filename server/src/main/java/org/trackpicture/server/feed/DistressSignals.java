@@ -1,8 +1,8 @@
 package org.trackpicture.server.feed;
 
 import java.util.EnumSet;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;

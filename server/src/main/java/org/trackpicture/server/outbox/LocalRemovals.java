@@ -15,13 +15,14 @@ import org.trackpicture.server.post.Refusals;
 /**
  * The API's access to the post. A drop or a withdrawal that no owner takes still succeeds if it
  * removes only what is unsaved. The post then submits it later, so that it also ends the copies
- * that wait elsewhere. Any other refused removal changes nothing.
+ * that wait elsewhere. Its result is unknown if the post cannot store it. Any other refused removal
+ * changes nothing.
  */
 public record LocalRemovals(
     PostHandle post, LocalContacts contacts, Outbox outbox, RetryQueue retries)
     implements ForwardingPostHandle {
   /** The bound of a result, less the time for sending it. */
-  private static final long RESULT_TIMEOUT_MILLIS = 4_850;
+  public static final long RESULT_TIMEOUT_MILLIS = 4_850;
 
   @Override
   public CompletableFuture<List<Result>> submitRequests(String clientId, List<Request> requests) {
@@ -74,9 +75,13 @@ public record LocalRemovals(
               // Like a feed's, its sender learns no later result, and it can precede its track.
               Request stored =
                   new Receipt(Receipt.Channel.FEED, receivedAtMillis).stampRequest(removal);
-              return CompletableFuture.allOf(
-                      retries.addRemoval(clientId, stored), outbox.checkEntries(removal.trackId()))
-                  .handle((unused, failure) -> new Result.Local());
+              return retries
+                  .addRemoval(clientId, stored)
+                  .thenCombine(
+                      outbox.checkEntries(removal.trackId()), (isStored, unused) -> isStored)
+                  .handle(
+                      (isStored, failure) ->
+                          failure == null && isStored ? new Result.Local() : new Result.Unknown());
             });
   }
 }

@@ -151,17 +151,21 @@ public final class Outbox implements AutoCloseable {
         executor);
   }
 
-  /** Cancels the track's entries unless one can have been saved. Completes with their new state. */
+  /**
+   * Cancels the entries that the track's summary shows, unless one can have been saved. Completes
+   * with their new state.
+   */
   public CompletableFuture<Optional<OutboxEntry>> cancelEntry(String trackId) {
     return runAfterAttempt(
         trackId,
         () -> {
           TrackEntries held = entriesById.get(trackId);
-          if (held != null && held.createSummary().status() != Status.UNKNOWN) {
-            storeEntries(held.mapEntries(Outbox::markAsCancelled));
-            replaceContact(trackId, List.of());
+          if (held == null || held.createSummary().status() == Status.UNKNOWN) {
+            return findEntry(trackId);
           }
-          return findEntry(trackId);
+          storeEntries(held.mapSummarizedEntries(Outbox::markAsCancelled));
+          replaceContact(trackId, List.of());
+          return Optional.ofNullable(finishedEntriesById.get(trackId));
         });
   }
 
@@ -240,7 +244,8 @@ public final class Outbox implements AutoCloseable {
     writeChanges();
     if (!entries.isEmpty()) {
       attempt =
-          post.submitRequests(CLIENT_ID, entries.stream().map(this::createAttempt).toList())
+          Attempts.submitRequests(
+                  post, CLIENT_ID, entries.stream().map(this::createAttempt).toList())
               .thenAcceptAsync(
                   results -> TaskErrors.runTask(() -> applyResults(entries, results)), executor);
     }
@@ -314,7 +319,7 @@ public final class Outbox implements AutoCloseable {
       return new Outcome(Status.UNKNOWN);
     }
     if (Refusals.isTransient(refused.reason())
-        || (entry.acceptedAt() != null && refused.reason() == RefusalReason.FUTURE_TIMESTAMP)) {
+        || Attempts.needsCorrection(refused, entry.acceptedAt())) {
       return entry.outcome();
     }
     String suffix =

@@ -3,6 +3,7 @@ package org.trackpicture.server.outbox;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RefusalReason;
@@ -90,6 +91,10 @@ public record OutboxEntry(
         outcome,
         newAcceptedAt,
         hasStatedTime);
+  }
+
+  @Nullable AlertKind findAlertKind() {
+    return AlertKind.fromCotType(values.path("cot_type").asText());
   }
 
   long findObservedAtMillis() {

@@ -21,6 +21,15 @@ public final class PendingRequest {
 
   private static final Result UNKNOWN = new Result.Unknown();
 
+  /** A full table keeps, stores and retries the higher ones first. */
+  enum Priority {
+    ORDINARY,
+    /** A delete can end an alert, but mostly ends only a track. */
+    REMOVAL,
+    CANCELLATION,
+    ALERT
+  }
+
   /** What happens to a request. Any thread can call it. */
   public interface Listener {
     Listener NONE = new Listener() {};
@@ -71,11 +80,25 @@ public final class PendingRequest {
   }
 
   /** A stale mark from a feed other than CoT is only a sensor's end of track. */
-  boolean isAlertOrCancellation() {
-    return request instanceof Request.Withdrawal withdrawal
-        ? withdrawal.effect() != Request.Withdrawal.Effect.STALE_MARK
-            || withdrawal.receipt().channel() == Receipt.Channel.COT
-        : isEvent();
+  Priority getPriority() {
+    if (request instanceof Request.Withdrawal withdrawal) {
+      return switch (withdrawal.effect()) {
+        case CANCELLATION -> Priority.CANCELLATION;
+        case DROP -> Priority.REMOVAL;
+        case STALE_MARK ->
+            withdrawal.receipt().channel() == Receipt.Channel.COT
+                ? Priority.REMOVAL
+                : Priority.ORDINARY;
+      };
+    }
+    if (isAlert()) {
+      return Priority.ALERT;
+    }
+    return isEvent() ? Priority.CANCELLATION : Priority.ORDINARY;
+  }
+
+  boolean isUrgent() {
+    return getPriority() != Priority.ORDINARY;
   }
 
   String getSource() {

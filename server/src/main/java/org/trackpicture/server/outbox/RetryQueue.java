@@ -41,6 +41,16 @@ public final class RetryQueue implements AutoCloseable {
   /** A client of their own gives urgent tracks a share that no feed's backlog takes. */
   private static final String URGENT_CLIENT_ID = "urgent retries";
 
+  /** Tells whether the table has given up a request, which its files then lack. */
+  private static final class StorageListener implements PendingRequest.Listener {
+    private volatile boolean hasOverflow;
+
+    @Override
+    public void onOverflow() {
+      hasOverflow = true;
+    }
+  }
+
   private final ClusterSettings settings;
   private final PostHandle post;
   private final LocalContacts contacts;
@@ -110,6 +120,13 @@ public final class RetryQueue implements AutoCloseable {
       requests.stream()
           .filter(pending -> !pending.isEvent())
           .forEach(pending -> pending.acceptedAt = acceptedAt);
+    } else {
+      for (PendingRequest pending : requests) {
+        if (pending.acceptedAt != null) {
+          // The post has learned cluster time since it received this event.
+          table.changeRequest(() -> pending.correctTimes(post, settings.precision()));
+        }
+      }
     }
     if (table.isEmpty()) {
       startAttempt(clientId, requests, executor);
@@ -129,11 +146,38 @@ public final class RetryQueue implements AutoCloseable {
     startAttempt(clientId, ordered, executor);
   }
 
-  /** Stores a removal that the post has applied to a local contact. Completes after the write. */
-  CompletableFuture<?> addRemoval(String clientId, Request removal) {
-    table.onResult(
-        acceptRequest(clientId, removal, PendingRequest.Listener.NONE), new Result.Unknown(), true);
-    return urgentFile.writeNow();
+  /**
+   * Submits cancellations whose sender learns no result. Completes with whether a restart would
+   * lose none.
+   */
+  public CompletableFuture<Boolean> submitCancellations(
+      String clientId, List<Request> cancellations) {
+    if (contacts.hasUnsavedFacts()) {
+      contacts.addAcceptedRequests(cancellations);
+    }
+    StorageListener listener = new StorageListener();
+    submitRequests(
+        clientId,
+        cancellations.stream().map(request -> acceptRequest(clientId, request, listener)).toList(),
+        Runnable::run);
+    return urgentFile.storeChanges().thenApply(isStored -> isStored && !listener.hasOverflow);
+  }
+
+  /**
+   * Stores a removal that the post has applied to a local contact. Completes with whether a restart
+   * would keep it.
+   */
+  CompletableFuture<Boolean> addRemoval(String clientId, Request removal) {
+    StorageListener listener = new StorageListener();
+    PendingRequest pending = acceptRequest(clientId, removal, listener);
+    table.onResult(pending, new Result.Unknown(), true);
+    // Its track's other requests decide which file has a stale mark.
+    return urgentFile
+        .storeChanges()
+        .thenCombine(
+            pending.isUrgent() ? CompletableFuture.completedFuture(true) : otherFile.storeChanges(),
+            (isUrgentStored, isOtherStored) ->
+                isUrgentStored && isOtherStored && !listener.hasOverflow);
   }
 
   /** Submits what an owner can now get, the urgent tracks first. */
@@ -218,7 +262,8 @@ public final class RetryQueue implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void startAttempt(String clientId, List<PendingRequest> requests, Executor executor) {
-    post.submitRequests(clientId, requests.stream().map(pending -> pending.request).toList())
+    Attempts.submitRequests(
+            post, clientId, requests.stream().map(pending -> pending.request).toList())
         .thenAcceptAsync(
             results -> {
               for (int index = 0; index < requests.size(); index++) {
@@ -239,7 +284,7 @@ public final class RetryQueue implements AutoCloseable {
       return;
     }
     table.onResult(pending, result, needsRetry);
-    if (needsRetry && pending.isAlertOrCancellation() && !isWriteRequested.getAndSet(true)) {
+    if (needsRetry && pending.isUrgent() && !isWriteRequested.getAndSet(true)) {
       var unused = urgentFile.writeNow().thenRun(() -> isWriteRequested.set(false));
     }
   }
@@ -254,6 +299,9 @@ public final class RetryQueue implements AutoCloseable {
           || pending.isEvent()
           || !(pending.request instanceof Request.Report report)
           || !settings.isObservedAfter(report.observation(), post.getClusterTimeMillis());
+    }
+    if (Attempts.needsCorrection(refused, pending.acceptedAt)) {
+      return true;
     }
     // A name is invalid until its track exists, which a pending report can bring about.
     return refused.reason() == RefusalReason.INVALID

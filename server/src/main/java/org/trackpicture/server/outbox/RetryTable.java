@@ -3,11 +3,9 @@ package org.trackpicture.server.outbox;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -16,6 +14,7 @@ import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.server.collection.EvictionOrder;
+import org.trackpicture.server.outbox.PendingRequest.Priority;
 
 /**
  * Each track's pending requests in the order of their arrival, without the redundant ones. A track
@@ -30,7 +29,7 @@ final class RetryTable {
   private final RequestCompaction compaction;
   private final long capacityBytes;
   private final Map<String, List<PendingRequest>> requestsById = new LinkedHashMap<>();
-  private final Set<String> urgentIds = new LinkedHashSet<>();
+  private final Map<String, Priority> prioritiesByUrgentId = new LinkedHashMap<>();
   private final EvictionOrder evictionOrder = new EvictionOrder();
   private volatile boolean isEmpty = true;
   private long urgentChangeCount;
@@ -51,10 +50,16 @@ final class RetryTable {
         .anyMatch(pending -> pending.request instanceof Request.Report);
   }
 
+  /** Returns the ids by falling priority, and otherwise in the order of their arrival. */
   synchronized List<String> getTrackIds(boolean isUrgent) {
     return isUrgent
-        ? List.copyOf(urgentIds)
-        : requestsById.keySet().stream().filter(id -> !urgentIds.contains(id)).toList();
+        ? prioritiesByUrgentId.entrySet().stream()
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .map(Map.Entry::getKey)
+            .toList()
+        : requestsById.keySet().stream()
+            .filter(id -> !prioritiesByUrgentId.containsKey(id))
+            .toList();
   }
 
   synchronized long getChangeCount(boolean isUrgent) {
@@ -92,7 +97,7 @@ final class RetryTable {
       requests.sort(Comparator.comparingLong(held -> held.sequenceNumber));
     }
     boolean isMinimal =
-        !urgentIds.contains(trackId)
+        !prioritiesByUrgentId.containsKey(trackId)
             && (isOverloaded || evictionOrder.getByteCount() > capacityBytes / 2);
     compaction
         .findRedundant(requests, pending.getSource(), isMinimal && !pending.isEvent())
@@ -106,6 +111,11 @@ final class RetryTable {
       Objects.requireNonNull(requestsById.get(evictedId)).forEach(RetryTable::discardRequest);
       updateTrack(evictedId);
     }
+  }
+
+  /** Runs {@code change} of a request that the table can hold. */
+  synchronized void changeRequest(Runnable change) {
+    change.run();
   }
 
   synchronized void onResult(PendingRequest pending, Result result, boolean needsRetry) {
@@ -197,8 +207,14 @@ final class RetryTable {
       return;
     }
     requests.removeIf(pending -> pending.isFinished);
-    boolean isUrgent = requests.stream().anyMatch(PendingRequest::isAlertOrCancellation);
-    boolean wasUrgent = isUrgent ? !urgentIds.add(trackId) : urgentIds.remove(trackId);
+    Priority priority =
+        requests.stream()
+            .map(PendingRequest::getPriority)
+            .max(Comparator.naturalOrder())
+            .orElse(Priority.ORDINARY);
+    boolean isUrgent = priority != Priority.ORDINARY;
+    boolean wasUrgent = prioritiesByUrgentId.containsKey(trackId);
+    prioritiesByUrgentId.compute(trackId, (id, held) -> isUrgent ? priority : null);
     urgentChangeCount += isUrgent || wasUrgent ? 1 : 0;
     otherChangeCount += isUrgent && wasUrgent ? 0 : 1;
     if (requests.isEmpty()) {
@@ -208,7 +224,7 @@ final class RetryTable {
       evictionOrder.putEntry(
           trackId,
           requests.get(requests.size() - 1).getSource(),
-          isUrgent,
+          priority.ordinal(),
           BYTES_PER_TRACK + requests.stream().mapToInt(PendingRequest::estimateBytes).sum());
     }
     isEmpty = requestsById.isEmpty();

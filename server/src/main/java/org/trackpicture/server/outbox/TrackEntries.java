@@ -11,7 +11,6 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.server.outbox.OutboxEntry.Outcome;
 import org.trackpicture.server.outbox.OutboxEntry.Status;
 
@@ -45,9 +44,28 @@ record TrackEntries(List<OutboxEntry> entries) {
     return entries.stream().anyMatch(entry -> entry.operationId() == operationId);
   }
 
-  /** A new entry dismisses the refused ones. */
+  /** A new entry dismisses the refused ones, except for the alerts of other kinds. */
   TrackEntries addEntry(OutboxEntry entry) {
-    return new TrackEntries(Stream.concat(getPendingEntries().stream(), Stream.of(entry)).toList());
+    Stream<OutboxEntry> kept =
+        entries.stream()
+            .filter(
+                held ->
+                    held.status().needsAttempt()
+                        || (isRefusedAlert(held) && held.findAlertKind() != entry.findAlertKind()));
+    return new TrackEntries(Stream.concat(kept, Stream.of(entry)).toList());
+  }
+
+  /** Maps the pending entries, or else the last refused alert, or else all. */
+  TrackEntries mapSummarizedEntries(UnaryOperator<OutboxEntry> mapper) {
+    OutboxEntry summary = createSummary();
+    return mapEntries(
+        entry -> {
+          boolean isSummarized =
+              isRefusedAlert(summary)
+                  ? entry.equals(summary)
+                  : entry.status().needsAttempt() == summary.status().needsAttempt();
+          return isSummarized ? mapper.apply(entry) : entry;
+        });
   }
 
   TrackEntries mapEntries(UnaryOperator<OutboxEntry> mapper) {
@@ -70,12 +88,18 @@ record TrackEntries(List<OutboxEntry> entries) {
 
   /**
    * Returns what the API lists: the latest observation of the pending entries with their latest
-   * identity, or else the last refused entry. A summary is never submitted.
+   * identity, or else the last refused alert or entry. A summary is never submitted.
    */
   OutboxEntry createSummary() {
     List<OutboxEntry> pending = new ArrayList<>(getPendingEntries());
-    if (pending.size() <= 1) {
-      return pending.isEmpty() ? entries.get(entries.size() - 1) : pending.get(0);
+    if (pending.isEmpty()) {
+      return entries.stream()
+          .filter(TrackEntries::isRefusedAlert)
+          .reduce((earlier, later) -> later)
+          .orElse(entries.get(entries.size() - 1));
+    }
+    if (pending.size() == 1) {
+      return pending.get(0);
     }
     pending.sort(Comparator.comparingLong(OutboxEntry::decidedAtMillis));
     Collections.reverse(pending);
@@ -85,8 +109,8 @@ record TrackEntries(List<OutboxEntry> entries) {
             .deepCopy()
             .remove(ManualEntries.IDENTITY_KEYS);
     pending.stream()
+        .filter(entry -> entry.findAlertKind() != null)
         .map(entry -> entry.values().path("cot_type"))
-        .filter(type -> AlertKind.fromCotType(type.asText()) != null)
         .findFirst()
         .ifPresent(type -> values.set("cot_type", type));
     OutboxEntry summary = pending.get(0).withValues(values);
@@ -96,6 +120,10 @@ record TrackEntries(List<OutboxEntry> entries) {
     return pending.stream().anyMatch(entry -> entry.status() == Status.UNKNOWN)
         ? summary.withOutcome(new Outcome(Status.UNKNOWN))
         : summary;
+  }
+
+  private static boolean isRefusedAlert(OutboxEntry entry) {
+    return entry.status() == Status.REFUSED && entry.findAlertKind() != null;
   }
 
   /** Adds each identity value of {@code other} that {@code entry} neither has nor contradicts. */

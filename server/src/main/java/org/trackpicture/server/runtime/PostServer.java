@@ -182,6 +182,7 @@ public final class PostServer implements AutoCloseable {
                       revocationFiles),
                   fanOut,
                   outbox,
+                  retries,
                   archive,
                   duplicates,
                   spareHeap,

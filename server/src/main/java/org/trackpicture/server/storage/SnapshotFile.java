@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -42,7 +43,9 @@ public final class SnapshotFile implements AutoCloseable {
   private final LongSupplier changeCounter;
   private final Table table;
   private final List<PolledFile> files = new ArrayList<>();
+  private final AtomicLong requiredChangeCount = new AtomicLong(-1);
   private volatile boolean isClosing;
+  private volatile boolean fitsCopy;
   private byte[] contents = {};
   private long encodedChangeCount = -1;
   private long nextEncodingNanos = System.nanoTime();
@@ -98,7 +101,23 @@ public final class SnapshotFile implements AutoCloseable {
     return records;
   }
 
-  /** Completes once the changes are written, have failed or have timed out. */
+  /**
+   * Writes every change so far, whatever the table's size. Completes with whether the file, or else
+   * its copy, has all records.
+   */
+  public CompletableFuture<Boolean> storeChanges() {
+    requiredChangeCount.accumulateAndGet(changeCounter.getAsLong(), Math::max);
+    List<CompletableFuture<Boolean>> writes = files.stream().map(PolledFile::writeNow).toList();
+    CompletableFuture<Boolean> copyWrite = writes.get(writes.size() - 1);
+    return writes
+        .get(0)
+        .thenCombine(copyWrite, (isWritten, isCopied) -> isWritten || (isCopied && fitsCopy));
+  }
+
+  /**
+   * Writes the changes, unless a large table was encoded too recently. Completes once they are
+   * written, have failed or have timed out.
+   */
   public CompletableFuture<?> writeNow() {
     return CompletableFuture.allOf(
         files.stream().map(PolledFile::writeNow).toArray(CompletableFuture<?>[]::new));
@@ -113,12 +132,16 @@ public final class SnapshotFile implements AutoCloseable {
   private synchronized byte[] encodeContents() {
     long changeCount = changeCounter.getAsLong();
     long startNanos = System.nanoTime();
-    if (changeCount != encodedChangeCount && (isClosing || startNanos - nextEncodingNanos >= 0)) {
+    if (changeCount != encodedChangeCount
+        && (isClosing
+            || encodedChangeCount < requiredChangeCount.get()
+            || startNanos - nextEncodingNanos >= 0)) {
       ByteWriter writer = new ByteWriter().writeByte(FORMAT);
       table.encodeRecords(bytes -> writer.writeBytes(bytes).writeUnsigned(computeChecksum(bytes)));
       contents = writer.toByteArray();
       encodedChangeCount = changeCount;
-      long chargedNanos = contents.length > SMALL_FILE_BYTES ? System.nanoTime() - startNanos : 0;
+      fitsCopy = contents.length <= SMALL_FILE_BYTES;
+      long chargedNanos = fitsCopy ? 0 : System.nanoTime() - startNanos;
       nextEncodingNanos =
           startNanos + Math.max(minIntervalNanos, INTERVALS_PER_ENCODING * chargedNanos);
     }

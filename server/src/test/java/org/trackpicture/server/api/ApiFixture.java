@@ -179,6 +179,7 @@ abstract class ApiFixture {
             new LocalRemovals(recorder, post.fanOut.getLocalContacts(), outbox, retries),
             post.fanOut,
             outbox,
+            retries,
             archive,
             duplicates,
             spareHeap,

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Affiliation;
@@ -22,6 +24,7 @@ import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.fanout.LocalContactRecorder;
 import org.trackpicture.server.fanout.LocalContacts;
+import org.trackpicture.server.storage.SnapshotFile;
 
 /** Each test starts at a cut-off post that has saved the track "a" at longitude 1, 9 s ago. */
 class LocalLayerApiTest extends ApiFixture {
@@ -114,7 +117,10 @@ class LocalLayerApiTest extends ApiFixture {
     reconnectPost();
     advanceTime(10_000);
     assertThat(getContact().get("lon").asDouble()).isEqualTo(1.02);
-    advanceTime(FakePost.SETTINGS.expiryMillis());
+    // The position is 611 s old.
+    advanceTime(FakePost.SETTINGS.expiryMillis() - 612_000);
+    assertThat(getContact().get("lon").asDouble()).isEqualTo(1.02);
+    advanceTime(2_000);
     assertThat(getContact().isMissingNode()).isTrue();
   }
 
@@ -124,7 +130,9 @@ class LocalLayerApiTest extends ApiFixture {
     reconnectPost();
     submitReports(formatReport("a", 1_000, 1.02));
     assertThat(getContact().toString()).contains("hostile", "\"lon\":1.02");
-    advanceTime(10_000);
+    advanceTime(9_000);
+    assertThat(getContact().toString()).contains("hostile");
+    advanceTime(1_000);
     assertThat(getContact().isMissingNode()).isTrue();
   }
 
@@ -140,6 +148,32 @@ class LocalLayerApiTest extends ApiFixture {
     assertThat(getContact().toString())
         .contains("\"lon\":1.01", "VIPER", "\"alert\":true")
         .doesNotContain("\"unsaved\":");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"retries-urgent.tmp, local", "retries-urgent.tmp retries-urgent.copy, unknown"})
+  void cancellationIsLocalOnlyIfAFileHasIt(String blockedNames, String expectedStatus)
+      throws Exception {
+    submitReports(formatReport("a", 2_000, 1.01, ALERT));
+    FakePost.waitUntil(() -> Files.exists(directory.resolve("retries-urgent")));
+    FakePost.waitUntil(() -> Files.exists(directory.resolve("retries-urgent.copy")));
+    for (String name : blockedNames.split(" ", -1)) {
+      Files.deleteIfExists(directory.resolve(name));
+      Files.createDirectories(directory.resolve(name + "/obstacle"));
+    }
+    String body = "{\"cancel\":\"emergency\",\"withdrawn_at\":" + NOW_MILLIS + "}";
+
+    assertThat(sendRequest("PUT", "/v1/withdrawals/a", body).getJson().get("status").asText())
+        .isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void localStaleMarkIsOnDiskBeforeItsResult() throws Exception {
+    submitReports(formatReport("a", 2_000, 1.01, ALERT));
+    String body = "{\"withdrawn_at\":" + NOW_MILLIS + "}";
+
+    assertThat(sendRequest("PUT", "/v1/withdrawals/a", body).text()).contains("\"local\"");
+    assertThat(SnapshotFile.readRecords(directory.resolve("retries"), reader -> 1)).hasSize(1);
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.ownership.ShardLog;
@@ -247,6 +248,53 @@ class OutboxApiTest extends ApiFixture {
     assertThat(outbox.getEntries()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"saved", "cancelled", "refused"})
+  void refusedEmergencyOutlastsAnOrdinaryEntry(String ordinaryStatus) throws Exception {
+    addEntry("{\"lat\":54,\"lon\":18,\"cot_type\":\"b-a-o-tbl\"}", -2_000);
+    reconnectPost(RefusalReason.TOO_OLD);
+    waitForStatus(Status.REFUSED);
+    cutOffPost();
+    assertThat(getStatusName(addEntry(BODY, -1_000))).isEqualTo("waiting");
+    restartServer();
+    if (ordinaryStatus.equals("cancelled")) {
+      assertThat(getStatusName(sendRequest("DELETE", PATH, ""))).isEqualTo("cancelled");
+    } else {
+      reconnectPost(ordinaryStatus.equals("saved") ? null : RefusalReason.IMPLAUSIBLE);
+      FakePost.waitUntil(
+          () -> outbox.getEntries().stream().noneMatch(entry -> entry.status().needsAttempt()));
+    }
+
+    assertThat(sendGet("/v1/outbox").text()).contains("b-a-o-tbl", "too_old");
+    assertThat(getStatusName(sendRequest("DELETE", PATH, ""))).isEqualTo("cancelled");
+    assertThat(sendGet("/v1/outbox").getJson().findValuesAsText("reason"))
+        .isEqualTo(ordinaryStatus.equals("refused") ? List.of("implausible") : List.of());
+  }
+
+  @Test
+  void newEmergencyDismissesARefusedOne() throws Exception {
+    String emergency = "{\"lat\":54,\"lon\":18,\"cot_type\":\"b-a-o-tbl\"}";
+    addEntry(emergency, -2_000);
+    reconnectPost(RefusalReason.TOO_OLD);
+    waitForStatus(Status.REFUSED);
+    cutOffPost();
+    addEntry(emergency, -1_000);
+    submitEntries();
+
+    assertThat(outbox.getEntries()).isEmpty();
+  }
+
+  @Test
+  void entryWhoseAttemptHasFailedCannotBeCancelled() throws Exception {
+    addEntry(BODY, 0);
+    post.resultGate = CompletableFuture.failedFuture(new InternalError("injected"));
+    reconnectPost(null);
+    FakePost.waitUntil(() -> !post.requests.isEmpty());
+    cutOffPost();
+
+    assertThat(sendRequest("DELETE", PATH, "").status()).isEqualTo(409);
+  }
+
   @Test
   void laterDecisionReplacesAnEntryAndAnEarlierOneDoesNot() throws Exception {
     addEntry(BODY, -2_000);
@@ -466,6 +514,8 @@ class OutboxApiTest extends ApiFixture {
     assertThat(sendRequest("PUT", PATH + "-last", BODY).status()).isEqualTo(200);
     assertThat(addEntry(BODY, 0).status()).isEqualTo(507);
     assertThat(sendRequest("PUT", PATH + 0, BODY).status()).isEqualTo(200);
+    assertThat(outbox.getEntries()).hasSize(Outbox.CAPACITY);
+    restartServer();
     assertThat(outbox.getEntries()).hasSize(Outbox.CAPACITY);
   }
 

@@ -12,11 +12,11 @@ class EvictionOrderTest {
 
   @Test
   void largestSourceLosesItsOldestEntryAndUrgentOnesGoLast() {
-    order.putEntry("alert", "radar", true, 1_000);
-    order.putEntry("first", "radar", false, 30);
-    order.putEntry("second", "radar", false, 30);
-    order.putEntry("other", "device", false, 40);
-    order.putEntry("first", "radar", false, 30);
+    order.putEntry("alert", "radar", 1, 1_000);
+    order.putEntry("first", "radar", 0, 30);
+    order.putEntry("second", "radar", 0, 30);
+    order.putEntry("other", "device", 0, 40);
+    order.putEntry("first", "radar", 0, 30);
 
     List<String> evictedIds = new ArrayList<>();
     while (order.getByteCount() > 0) {
@@ -32,7 +32,7 @@ class EvictionOrderTest {
   @Timeout(60)
   void floodOfAlertsNeedsNoScan() {
     for (int index = 0; index < 400_000; index++) {
-      order.putEntry("t" + index, index % 2 == 0 ? "radar" : "device" + index, true, 1);
+      order.putEntry("t" + index, index % 2 == 0 ? "radar" : "device" + index, 1, 1);
       if (order.getByteCount() > 200_000) {
         order.removeEntry(order.selectEviction());
       }

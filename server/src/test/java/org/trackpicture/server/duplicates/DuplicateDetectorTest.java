@@ -47,6 +47,7 @@ class DuplicateDetectorTest {
   private final Set<String> suggestedPairs = new TreeSet<>();
   private final Set<String> certainPairs = new TreeSet<>();
   private double noiseMetres = NOISE_METRES;
+  private boolean statesAccuracy = true;
 
   @Test
   void tracksOfOneObjectAreCertain() {
@@ -153,6 +154,21 @@ class DuplicateDetectorTest {
     scanTracks();
 
     assertThat(suggestedPairs).containsExactly("w6/radio w7/tablet");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "convoy-listed-as-duplicates", message = "suggested pairs")
+  void convoyWithoutAccuraciesAndNamesIsNotSuggested() {
+    noiseMetres = 5;
+    statesAccuracy = false;
+    Description vehicle = new Description(Domain.LAND, null, null, null);
+    for (int index = 0; index < 4; index++) {
+      tracks.add(new Track("w" + index + "/convoy" + index, 60 * index, 10, 0, vehicle));
+    }
+
+    scanTracks();
+
+    assertThat(suggestedPairs).as("suggested pairs").isEmpty();
   }
 
   @Test
@@ -288,6 +304,8 @@ class DuplicateDetectorTest {
             Double.NaN),
         track.id().contains("/") ? track.id().split("/", 2)[1] : isEast ? "east" : "west",
         track.description(),
-        new Quality(new Accuracy(noiseMetres, Double.NaN, Double.NaN, Double.NaN), 0, false));
+        statesAccuracy
+            ? new Quality(new Accuracy(noiseMetres, Double.NaN, Double.NaN, Double.NaN), 0, false)
+            : Quality.NONE);
   }
 }

@@ -78,6 +78,8 @@ public final class FakePost implements PostHandle, AutoCloseable {
   /** If not null, every request is refused. */
   public volatile RefusalReason refusalReason;
 
+  public volatile Predicate<Request> isRefused = request -> false;
+  public volatile RefusalReason selectiveRefusalReason = RefusalReason.TOO_OLD;
   public volatile Predicate<Request> isSuperseded = request -> false;
 
   /** If not null, every submission throws it. */
@@ -341,6 +343,9 @@ public final class FakePost implements PostHandle, AutoCloseable {
     Request request = submitted instanceof Request.ManualEntry entry ? entry.report() : submitted;
     if (refusalReason != null) {
       return new Result.Refused(refusalReason, "");
+    }
+    if (isRefused.test(request)) {
+      return new Result.Refused(selectiveRefusalReason, "");
     }
     TrackState held =
         tracksById.getOrDefault(request.trackId(), createTrack(request.trackId(), 0, 0, false));

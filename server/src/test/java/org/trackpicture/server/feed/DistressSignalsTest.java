@@ -1,10 +1,9 @@
 package org.trackpicture.server.feed;
 
-import org.trackpicture.testing.ExpectedFailure;
-import java.time.LocalTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.time.LocalTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.server.report.Distress;
 import org.trackpicture.server.report.SensorReport;
+import org.trackpicture.testing.ExpectedFailure;
 
 class DistressSignalsTest {
   private static final int BEACON = 970_010_001;

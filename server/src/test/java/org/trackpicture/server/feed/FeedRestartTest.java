@@ -1,9 +1,5 @@
 package org.trackpicture.server.feed;
 
-import org.trackpicture.core.track.Alert;
-import org.trackpicture.core.track.ObservationHistory;
-import org.trackpicture.core.facts.Sequencer;
-import org.trackpicture.core.ownership.ShardLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -23,9 +19,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.facts.Sequencer;
+import org.trackpicture.core.ownership.ShardLog;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.server.access.AccessControl;
 import org.trackpicture.server.access.AuditLog;

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.facts.TrackView;
 import org.trackpicture.core.ownership.ShardLog;
@@ -55,6 +57,9 @@ class FeedSubmitterTest {
   private RetryQueue retries;
   private FeedSubmitter submitter;
 
+  /** A connected post sends its requests, and their owner refuses them, as in a takeover. */
+  private PostStatus.State outageState = PostStatus.State.CUT_OFF;
+
   @BeforeEach
   void openQueue() {
     retries =
@@ -75,8 +80,10 @@ class FeedSubmitterTest {
   }
 
   /** Up to three sources report, name, alert, cancel and drop, ten seconds apart. */
-  @Test
-  void outageDoesNotChangeTheTrackThatAnOwnerEndsWith() {
+  @ParameterizedTest
+  @EnumSource(names = {"CUT_OFF", "CONNECTED"})
+  void outageDoesNotChangeTheTrackThatAnOwnerEndsWith(PostStatus.State state) {
+    outageState = state;
     for (int seed = 0; seed < 3_000; seed++) {
       Random random = new Random(seed);
       List<Request> requests = new ArrayList<>(List.of(createPosition("radar", -200, null)));
@@ -242,20 +249,96 @@ class FeedSubmitterTest {
     assertThat(view.conflicts()).isEmpty();
   }
 
-  @Test
-  void fullTableEvictsNoAlertAndRetriesItFirst() {
-    refuseRequests(createPosition("sensor", -11, null), ALERT);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullTableTakesAnAlertEvictsNoneAndRetriesItFirst(boolean isFullBeforeAlert) {
+    Request[] requests = {createPosition("sensor", -11, null), ALERT};
+    refuseRequests(isFullBeforeAlert ? new Request[0] : requests);
     for (int index = 0; index < 5_000; index++) {
       submitter.submitRequest(
           "alpha", new Request.Naming("t" + index, "radar", "A", NOW_MILLIS), lastResults::add);
     }
     flushBatch();
+    if (isFullBeforeAlert) {
+      assertThat(lastResults).as("evictions before the alert").isNotEmpty();
+      refuseRequests(requests);
+    }
     int evictedCount = lastResults.size();
     assertThat(evictedCount).isBetween(1, 4_000);
 
     assertThat(retryRequests())
         .hasSize(5_002 - evictedCount)
         .startsWith(createPosition("sensor", -11, null), ALERT);
+  }
+
+  @Test
+  void floodOfDeletesEvictsNoAlertOrCancellationOfItsSource() {
+    Request cancellation = Request.Withdrawal.createCancellation("v", "sensor", NOW_MILLIS, null);
+    refuseRequests(cancellation, ALERT);
+    submitDeletes(5_000);
+
+    assertThat(lastResults).as("evictions").isNotEmpty();
+    assertThat(retryRequests()).startsWith(ALERT, cancellation);
+  }
+
+  @Test
+  void newestAlertIsTheFirstRecordOfTheCopyForAFullDisk() {
+    refuseRequests();
+    submitDeletes(100);
+    refuseRequests(ALERT);
+    retries.close();
+
+    assertThat(
+            SnapshotFile.readRecords(
+                directory.resolve("retries-urgent.copy"), reader -> reader.readUnsigned()))
+        .as("sequence numbers")
+        .hasSize(101)
+        .startsWith(101L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void attemptThatFailsIsRepeated(boolean throwsError) {
+    Error error = new InternalError("injected");
+    post.submissionError = throwsError ? error : null;
+    post.resultGate = CompletableFuture.failedFuture(error);
+    submitRequest(ALERT);
+    post.submissionError = null;
+    post.resultGate = CompletableFuture.completedFuture(true);
+
+    assertThat(retryRequests()).containsExactly(ALERT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {600_000, -600_000})
+  void firstAttemptAfterTheRecoveryHasTheCorrectedReceipt(long errorMillis) {
+    post.state = PostStatus.State.RECOVERING;
+    post.nowMillis = NOW_MILLIS + errorMillis;
+    submitter.submitRequest(
+        "alpha",
+        ALERT.withReceipt(new Receipt(Receipt.Channel.COT, post.nowMillis)),
+        lastResults::add);
+    post.nowMillis = NOW_MILLIS;
+    post.state = PostStatus.State.CONNECTED;
+    flushBatch();
+
+    assertThat(post.requests)
+        .containsExactly(ALERT.withReceipt(new Receipt(Receipt.Channel.COT, NOW_MILLIS)));
+  }
+
+  @Test
+  void futureTimestampIsFinalOnlyAfterItsCorrection() {
+    post.state = PostStatus.State.RECOVERING;
+    post.refusalReason = RefusalReason.FUTURE_TIMESTAMP;
+    submitRequest(ALERT);
+    assertThat(lastResults).isEmpty();
+
+    post.state = PostStatus.State.CONNECTED;
+    retries.retryRequests(Runnable::run);
+    flushBatch();
+
+    assertThat(post.requests).hasSize(2);
+    assertThat(retryRequests()).isEmpty();
   }
 
   @Test
@@ -448,9 +531,21 @@ class FeedSubmitterTest {
 
   private void refuseRequests(Request... requests) {
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    post.state = PostStatus.State.CUT_OFF;
-    post.unreachableShard = SETTINGS.shardMap().getShard("u");
+    post.state = outageState;
+    post.unreachableShard =
+        outageState == PostStatus.State.CUT_OFF ? SETTINGS.shardMap().getShard("u") : -1;
     List.of(requests).forEach(this::submitRequest);
+  }
+
+  private void submitDeletes(int count) {
+    for (int index = 0; index < count; index++) {
+      submitter.submitRequest(
+          "alpha",
+          new Request.Withdrawal("t" + index, "sensor", NOW_MILLIS, false)
+              .withReceipt(new Receipt(Receipt.Channel.COT, NOW_MILLIS)),
+          lastResults::add);
+    }
+    flushBatch();
   }
 
   private void submitRequest(Request request) {
