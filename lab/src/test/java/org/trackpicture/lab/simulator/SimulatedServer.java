@@ -76,7 +76,12 @@ final class SimulatedServer implements PostHandle, PostListener {
     retries = new RetryQueue(directory, settings, recorder, contacts, accessControl::isRevoked);
     outbox =
         new Outbox(
-            directory.resolve(Outbox.FILE_NAME), settings, recorder, contacts, accessControl);
+            directory.resolve(Outbox.FILE_NAME),
+            settings,
+            recorder,
+            contacts,
+            retries,
+            accessControl);
     contactFile = contacts.openFile(directory);
     api = new LocalRemovals(new StoppedClock(recorder), contacts, outbox, retries);
   }
@@ -95,8 +100,9 @@ final class SimulatedServer implements PostHandle, PostListener {
     fanOut.awaitCycle().join();
     readStatus();
     fanOut.awaitCycle().join();
-    retries.retryRequests(Runnable::run);
+    // The outbox's own timer can also run first, so this is the only repeatable order.
     outbox.submitEntries();
+    retries.retryRequests(Runnable::run);
     SimulatedProcess process = machine.getProcess();
     while (!inputs.isEmpty()) {
       Consumer<Post> input = inputs.remove();

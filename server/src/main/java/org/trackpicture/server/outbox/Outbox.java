@@ -61,6 +61,7 @@ public final class Outbox implements AutoCloseable {
   private final ClusterSettings settings;
   private final PostHandle post;
   private final LocalContacts contacts;
+  private final RetryQueue retries;
   private final AccessControl accessControl;
   private final ExecutorService executor =
       new ThreadPoolExecutor(
@@ -91,11 +92,13 @@ public final class Outbox implements AutoCloseable {
       ClusterSettings settings,
       PostHandle post,
       LocalContacts contacts,
+      RetryQueue retries,
       AccessControl accessControl)
       throws IOException {
     this.settings = settings;
     this.post = post;
     this.contacts = contacts;
+    this.retries = retries;
     this.accessControl = accessControl;
     file = new OutboxFile(path);
     file.readEntries().forEach(this::publishEntries);
@@ -243,6 +246,8 @@ public final class Outbox implements AutoCloseable {
     isFileOutdated |= !entries.isEmpty();
     writeChanges();
     if (!entries.isEmpty()) {
+      // An owner takes an entry after later reports, but no report after a later entry.
+      retries.flushTracks(entries.stream().map(OutboxEntry::trackId).distinct().toList());
       attempt =
           Attempts.submitRequests(
                   post, CLIENT_ID, entries.stream().map(this::createAttempt).toList())

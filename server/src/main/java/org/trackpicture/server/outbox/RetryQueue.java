@@ -2,6 +2,7 @@ package org.trackpicture.server.outbox;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -181,9 +182,14 @@ public final class RetryQueue implements AutoCloseable {
   }
 
   /** Submits what an owner can now get, the urgent tracks first. */
-  public void retryRequests(Executor executor) {
-    retryTracks(true, executor);
-    retryTracks(false, executor);
+  public synchronized void retryRequests(Executor executor) {
+    retryTracks(table.getTrackIds(true), true, executor);
+    retryTracks(table.getTrackIds(false), false, executor);
+  }
+
+  /** Returns once the pending requests of {@code trackIds} that an owner can get are submitted. */
+  synchronized void flushTracks(Collection<String> trackIds) {
+    retryTracks(trackIds, true, Runnable::run);
   }
 
   @Override
@@ -192,10 +198,10 @@ public final class RetryQueue implements AutoCloseable {
     otherFile.close();
   }
 
-  private void retryTracks(boolean isUrgent, Executor executor) {
+  private void retryTracks(Collection<String> trackIds, boolean isUrgent, Executor executor) {
     PostStatus status = post.getStatus();
     Map<String, List<PendingRequest>> batchesByClientId = new LinkedHashMap<>();
-    for (String trackId : table.getTrackIds(isUrgent)) {
+    for (String trackId : trackIds) {
       table.reviewRequests(trackId, this::findObsolete);
       List<PendingRequest> requests =
           mayReachOwner(status, trackId) ? takeRetries(trackId, pending -> true) : List.of();

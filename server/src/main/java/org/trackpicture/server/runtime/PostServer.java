@@ -155,6 +155,7 @@ public final class PostServer implements AutoCloseable {
                   settings,
                   post,
                   contacts,
+                  retries,
                   accessControl));
       SpareHeap spareHeap =
           new SpareHeap(Runtime.getRuntime().maxMemory(), () -> post.getStatus().freeTrackCount());

@@ -130,13 +130,6 @@ abstract class ApiFixture {
 
   private void startApi(Path baseMap) throws IOException {
     PostHandle recorder = new LocalContactRecorder(post, post.fanOut.getLocalContacts());
-    outbox =
-        new Outbox(
-            directory.resolve(Outbox.FILE_NAME),
-            FakePost.SETTINGS,
-            recorder,
-            post.fanOut.getLocalContacts(),
-            accessControl);
     retries =
         new RetryQueue(
             directory,
@@ -144,6 +137,14 @@ abstract class ApiFixture {
             recorder,
             post.fanOut.getLocalContacts(),
             accessControl::isRevoked);
+    outbox =
+        new Outbox(
+            directory.resolve(Outbox.FILE_NAME),
+            FakePost.SETTINGS,
+            recorder,
+            post.fanOut.getLocalContacts(),
+            retries,
+            accessControl);
     archive =
         new TrackArchive(
             directory.resolve(TrackArchive.DIRECTORY_NAME),
