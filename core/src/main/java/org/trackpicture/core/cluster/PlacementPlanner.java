@@ -233,7 +233,7 @@ public final class PlacementPlanner {
     boolean hasRadioQuorum = hasLastingRadioQuorum();
     boolean omitsFastPosts =
         !hearsFastPost() && (hasRadioQuorum || roster.hasRadioQuorumWithBackups());
-    boolean areMostBehind = areMostBehind();
+    long medianLagMillis = getMedianLagMillis();
     List<Candidate> candidates = new ArrayList<>();
     for (RosterPost post : roster.posts()) {
       Announcement announcement = announcements.getAnnouncement(post.id());
@@ -243,7 +243,7 @@ public final class PlacementPlanner {
           new Candidate(
               omitsFastPosts && !membership.isRadio(post.id())
                   ? Health.UNAVAILABLE
-                  : getHealth(post.id(), areMostBehind),
+                  : getHealth(post.id(), medianLagMillis),
               membership.isRadio(post.id()),
               getLastingKbps(post.id()),
               membership.isRadio(post.id())
@@ -345,7 +345,7 @@ public final class PlacementPlanner {
                 && !membership.isRadio(standbyId)));
   }
 
-  private Health getHealth(int postId, boolean areMostBehind) {
+  private Health getHealth(int postId, long medianLagMillis) {
     if (!membership.isAvailable(postId)) {
       return Health.UNAVAILABLE;
     } else if (membership.isDraining(postId)) {
@@ -355,22 +355,26 @@ public final class PlacementPlanner {
     } else if (!membership.isEligible(postId)) {
       return Health.CATCHING_UP;
     }
-    return membership.isStable(postId) && (areMostBehind || !isBehind(postId))
+    return membership.isStable(postId) && getLagMillis(postId) <= 2 * medianLagMillis
         ? Health.STABLE
         : Health.UNSTABLE;
   }
 
-  private boolean isBehind(int postId) {
-    return membership.isBehind(postId) && !membership.isRadio(postId);
+  /** Returns the announced lag of a fast post, which is 0 or a power of two. */
+  private long getLagMillis(int postId) {
+    Announcement announcement = membership.getAnnouncement(postId);
+    return announcement == null || membership.isRadio(postId) ? 0 : announcement.lagMillis();
   }
 
-  /** The cause is then at their sources, which only a move to one of those posts can relieve. */
-  private boolean areMostBehind() {
-    List<Integer> fastIds =
+  /** A lag of most posts comes from their sources, which only a move to one of them can relieve. */
+  private long getMedianLagMillis() {
+    long[] lagsMillis =
         localPost.getRoster().posts().stream()
             .map(RosterPost::id)
             .filter(postId -> membership.isAvailable(postId) && !membership.isRadio(postId))
-            .toList();
-    return 2 * fastIds.stream().filter(this::isBehind).count() > fastIds.size();
+            .mapToLong(this::getLagMillis)
+            .sorted()
+            .toArray();
+    return lagsMillis.length == 0 ? 0 : lagsMillis[(lagsMillis.length - 1) / 2];
   }
 }

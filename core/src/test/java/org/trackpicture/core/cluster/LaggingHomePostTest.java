@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.link.ScriptedLinks;
 import org.trackpicture.core.track.ShardMap;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Post 1 has taken over the home shard of post 0, and every post announces its lag. */
 class LaggingHomePostTest {
@@ -25,9 +24,13 @@ class LaggingHomePostTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "processor-overload", message = "planned owner")
   void homeShardDoesNotReturnToAPostThatIsFarBehindOtherLatePosts() {
     assertThat(computePlannedOwnerId(32_768, 4_096)).as("planned owner").isEqualTo(1);
+  }
+
+  @Test
+  void homeShardReturnsToAPostThatIsAboutAsLateAsTheOthers() {
+    assertThat(computePlannedOwnerId(8_192, 4_096)).isZero();
   }
 
   private static int computePlannedOwnerId(long homeLagMillis, long otherLagMillis) {
