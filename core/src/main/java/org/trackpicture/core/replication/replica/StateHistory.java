@@ -13,7 +13,7 @@ import org.trackpicture.core.wire.ByteWriter;
 /**
  * The states that the replica replaced in the last seconds. A new subscriber holds such states, and
  * the codec can continue from them. Each step is a record of about 10 bytes: the distance to the
- * track's previous record or 0, with a flag, and then the differences of a move or the index of a
+ * track's previous record or 0, with a flag, and then the differences of a move. Without the flag, a second flag selects a number of versions and those differences, or the index of a
  * whole state. A record's number is its offset in the sequence of all pages.
  */
 public final class StateHistory {
@@ -25,7 +25,7 @@ public final class StateHistory {
 
   private static final int PAGE_BYTES = 4_096;
 
-  /** The longest link and the longest differences of six values. */
+  /** The longest link, number of versions and longest differences of six values. */
   private static final int MAX_RECORD_BYTES = 50;
 
   /** Limits the records to 64 MiB. */
@@ -108,7 +108,7 @@ public final class StateHistory {
 
   /** Records that {@code entry} went from {@code previous} to {@code state}. */
   public void addStep(ReplicaEntry entry, TrackState previous, TrackState state, long nowMillis) {
-    boolean isMove = state.isMoveFrom(previous);
+    int moveCount = Moves.countVersions(previous, state);
     if (nextRecord % PAGE_BYTES == 0) {
       discardOldPages(nowMillis);
       pages[getPageIndex(nextRecord)] = sparePage == null ? new Page() : sparePage;
@@ -116,11 +116,14 @@ public final class StateHistory {
     }
     Page page = getPage(nextRecord);
     long link = entry.lastHistoryRecord < firstRecord ? 0 : nextRecord - entry.lastHistoryRecord;
-    page.records.writeUnsigned(link << 1 | (isMove ? 1 : 0));
-    if (isMove) {
+    page.records.writeUnsigned(link << 1 | (moveCount == 1 ? 1 : 0));
+    if (moveCount > 1) {
+      page.records.writeUnsigned((long) moveCount << 1 | 1);
+    }
+    if (moveCount > 0) {
       previous.observation().writeChange(state.observation(), page.records);
     } else {
-      page.records.writeUnsigned(page.irregularStates.size());
+      page.records.writeUnsigned((long) page.irregularStates.size() << 1);
       page.irregularStates.add(previous);
       irregularStateCount++;
     }
@@ -164,9 +167,13 @@ public final class StateHistory {
 
   private TrackState getPreviousState(TrackState state, long record) {
     ByteReader reader = createReader(record);
-    return (reader.readUnsigned() & 1) != 0
-        ? state.readMove(reader, -1)
-        : getPage(record).irregularStates.get(reader.readUnsignedInt());
+    if ((reader.readUnsigned() & 1) != 0) {
+      return state.readMove(reader, -1);
+    }
+    long header = reader.readUnsigned();
+    return (header & 1) != 0
+        ? state.readMove(reader, (int) -(header >> 1))
+        : getPage(record).irregularStates.get((int) (header >> 1));
   }
 
   private long getLinked(long record) {

@@ -68,6 +68,16 @@ class StateHistoryTest {
   }
 
   @Test
+  void movesThatSkipVersionsAreNotIrregular() {
+    int stepCount = StateHistory.MAX_IRREGULAR_STATE_COUNT * 2;
+    for (int step = 1; step <= stepCount; step++) {
+      applyState(createState(1 + 3L * step, 1, 0), 0);
+    }
+
+    assertThat(findState(1)).isEqualTo(createState(1, 1, 0));
+  }
+
+  @Test
   void excessOfIrregularStepsDiscardsTheOldestOnes() {
     int lastVersion = StateHistory.MAX_IRREGULAR_STATE_COUNT * 2;
     for (int version = 2; version <= lastVersion; version++) {
