@@ -34,7 +34,13 @@ import org.trackpicture.server.post.PostHandle;
  */
 public final class FanOut implements PictureListener, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FanOut.class);
-  private static final int RING_CAPACITY = 1 << 16;
+
+  /** Outlasts the thread's periodic work at 300,000 updates a second, since overflows are slow. */
+  private static final int RING_CAPACITY = 1 << 18;
+
+  /** The cost of a cycle's writes is negligible beside that of so many steps. */
+  private static final int STEPS_PER_EARLY_CYCLE = 1 << 14;
+
   private static final long LOOKUP_TIMEOUT_MILLIS = 3_000;
 
   private static final int CONTACT_HEAP_DIVISOR = 12;
@@ -139,7 +145,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
 
   /** Follows a burst of {@link #onTrack}, such as a radio's frame, and shows it without a wait. */
   public void endBurst() {
-    if (hasNewTracks && isIdle) {
+    if (hasNewTracks && (isIdle || (ring.hasAtLeast(STEPS_PER_EARLY_CYCLE) && tasks.isEmpty()))) {
       isIdle = false;
       submitTask(() -> {});
     }

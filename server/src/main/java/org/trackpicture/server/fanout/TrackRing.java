@@ -40,6 +40,11 @@ final class TrackRing {
     }
   }
 
+  /** Only the producer may call it. {@code stateCount} must not exceed the capacity. */
+  boolean hasAtLeast(int stateCount) {
+    return slots.getAcquire((writeIndex - stateCount) & indexMask) != null;
+  }
+
   /** Passes on at least the newest state of every track that was published before this call. */
   void drainTracks(ObjIntConsumer<TrackState> consumer) {
     for (int count = 0; count <= indexMask; count++) {

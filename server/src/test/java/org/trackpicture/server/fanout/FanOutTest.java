@@ -98,13 +98,13 @@ class FanOutTest {
 
   @Test
   void snapshotCoversEverythingPublishedBeforeItAndEnds() {
-    for (int count = 0; count < 100_000; count++) {
+    for (int count = 0; count < 300_000; count++) {
       publishTrack("t" + count, count % 100, false);
     }
     RecordingConsole console = new RecordingConsole();
     openSubscription(console, createFilter(9), Mode.SNAPSHOT);
     assertThat(console.failed.join()).isFalse();
-    assertThat(console.versionsById).hasSize(10_000);
+    assertThat(console.versionsById).hasSize(30_000);
   }
 
   @Test
