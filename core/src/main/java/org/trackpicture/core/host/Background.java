@@ -1,7 +1,5 @@
 package org.trackpicture.core.host;
 
-import java.util.List;
-
 /** Runs computations that visit a whole shard, which would delay heartbeats and votes. */
 public interface Background {
   Background INLINE =
@@ -15,8 +13,19 @@ public interface Background {
    */
   void runTask(Runnable computation, Runnable onCompletion);
 
-  /** Runs independent {@code tasks} on any threads, and returns once their effects are visible. */
-  default void runInParallel(List<? extends Runnable> tasks) {
-    tasks.forEach(Runnable::run);
+  /** Lets another thread run {@code work}. By default, {@link Computation#join} runs it. */
+  default Computation startComputation(Runnable work) {
+    return work::run;
+  }
+
+  /** Work whose result the protocol thread polls for, and can demand at any time. */
+  interface Computation {
+    /** Returns false while {@link #join} would do or await the work of another thread. */
+    default boolean isReady() {
+      return true;
+    }
+
+    /** Returns once the work's effects are visible. It must be called at most once. */
+    void join();
   }
 }

@@ -53,7 +53,11 @@ public final class FakePost implements ClusterView, PictureListener {
   public double downlinkFreeMillis;
   public long receivedByteCount;
   public int compactedStepCount;
-  public int parallelRoundCount;
+  public int computationCount;
+
+  /** The time until a computation is ready. Its effects exist at once, as they can on a thread. */
+  public long computationMillis;
+
   public Runnable onShown = () -> {};
 
   public FakePost(FakeCluster cluster, int id, int linkKbps) {
@@ -79,9 +83,19 @@ public final class FakePost implements ClusterView, PictureListener {
               }
 
               @Override
-              public void runInParallel(List<? extends Runnable> tasks) {
-                parallelRoundCount++;
-                tasks.parallelStream().forEach(Runnable::run);
+              public Computation startComputation(Runnable work) {
+                computationCount++;
+                work.run();
+                long readyMillis = cluster.nowMillis + computationMillis;
+                return new Computation() {
+                  @Override
+                  public boolean isReady() {
+                    return cluster.nowMillis >= readyMillis;
+                  }
+
+                  @Override
+                  public void join() {}
+                };
               }
             },
             new SplittableRandom(id),

@@ -1,12 +1,12 @@
 package org.trackpicture.server.runtime;
 
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.trackpicture.core.host.Background;
 
 /** Runs the protocol thread's long computations, and queues their completions for it. */
@@ -16,13 +16,17 @@ final class BackgroundThreads implements Background, AutoCloseable {
    */
   private static final int THREAD_COUNT = 4;
 
+  private static final int DECODER_COUNT = 3;
+
   private final ExecutorService executor =
       Executors.newFixedThreadPool(THREAD_COUNT, task -> new Thread(task, "protocol-background"));
 
+  /** Each decodes about a million updates a second. Their callers bound the queue. */
+  private final ExecutorService decoders =
+      Executors.newFixedThreadPool(DECODER_COUNT, task -> new Thread(task, "protocol-decoder"));
+
   /** Holds at most one completion per {@code TaskQueue}. */
   private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
-
-  private BooleanSupplier isParallel = () -> false;
 
   @Override
   public void runTask(Runnable computation, Runnable onCompletion) {
@@ -35,13 +39,27 @@ final class BackgroundThreads implements Background, AutoCloseable {
         });
   }
 
-  void setParallelCondition(BooleanSupplier condition) {
-    isParallel = condition;
-  }
-
   @Override
-  public void runInParallel(List<? extends Runnable> tasks) {
-    (isParallel.getAsBoolean() ? tasks.parallelStream() : tasks.stream()).forEach(Runnable::run);
+  public Computation startComputation(Runnable work) {
+    FutureTask<?> task = new FutureTask<>(work, null);
+    decoders.execute(task);
+    return new Computation() {
+      @Override
+      public boolean isReady() {
+        return task.isDone();
+      }
+
+      @Override
+      public void join() {
+        // This does nothing if another thread has begun the task.
+        task.run();
+        try {
+          task.get();
+        } catch (ExecutionException | InterruptedException exception) {
+          throw new IllegalStateException("a computation of the protocol failed", exception);
+        }
+      }
+    };
   }
 
   /** Runs the completions that are queued now. Only the protocol thread calls it. */
@@ -54,5 +72,6 @@ final class BackgroundThreads implements Background, AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
+    decoders.shutdownNow();
   }
 }

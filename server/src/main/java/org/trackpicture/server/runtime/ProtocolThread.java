@@ -118,8 +118,6 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   }
 
   void startThread() {
-    // Under pressure, more threads would only take the time of this one.
-    devices.background().setParallelCondition(() -> getSlowdown() <= 1);
     watchdog.startThread();
     thread.start();
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.MalformedDataException;
 
@@ -17,22 +18,42 @@ final class DecodeTask implements Runnable {
   private final List<LogEntry> entries;
   private final boolean compacts;
   private final List<DecodedEntry> decodedEntries = new ArrayList<>();
+  private final int byteCount;
   private @Nullable String failureCounterName;
+  private Background.Computation computation = this::run;
 
   /** With {@code compacts}, a state that only moves its track replaces the previous one. */
   DecodeTask(LogReader reader, List<LogEntry> entries, boolean compacts) {
     this.compacts = compacts;
     this.reader = reader;
     this.entries = entries;
+    int sum = 0;
+    for (LogEntry entry : entries) {
+      sum += entry.getByteCount();
+    }
+    byteCount = sum;
   }
 
   /** Returns the size of the entries, to which the time of decoding is roughly proportional. */
   int getByteCount() {
-    int byteCount = 0;
-    for (LogEntry entry : entries) {
-      byteCount += entry.getByteCount();
-    }
     return byteCount;
+  }
+
+  /** Lets a thread of {@code background} run this task, unless it is empty. */
+  void moveTo(Background background) {
+    if (!entries.isEmpty()) {
+      computation = background.startComputation(this);
+    }
+  }
+
+  /** See {@link Background.Computation#isReady}. */
+  boolean isReady() {
+    return computation.isReady();
+  }
+
+  /** Runs this task, or awaits the thread that does. */
+  void join() {
+    computation.join();
   }
 
   @Override

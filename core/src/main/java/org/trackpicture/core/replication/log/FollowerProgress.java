@@ -48,7 +48,11 @@ final class FollowerProgress {
 
   /** A source that is behind the follower's replica has nothing to offer yet. */
   boolean isSnapshotDue() {
-    return needsSnapshot && log.isAtWatermark() && log.getPosition().index() >= baseIndex;
+    if (!needsSnapshot || log.getPosition().index() < baseIndex) {
+      return false;
+    }
+    log.finishDecoding();
+    return log.isAtWatermark();
   }
 
   void onSnapshotSent(LogPosition position, long nowMillis) {

@@ -28,6 +28,7 @@ final class ReplicaAudit {
       nextAuditMillis =
           nowMillis + ShardDigests.getIntervalMillis(replica.getEntryCount()) / logs.size();
       nextShard = (nextShard + 1) % logs.size();
+      logs.get(nextShard).finishDecoding();
       if (logs.get(nextShard).isAtWatermark()) {
         auditShard(logs.get(nextShard));
       }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
@@ -17,7 +18,8 @@ import org.trackpicture.core.track.TrackState;
 
 /**
  * This post's copy of one shard's log. It applies the saved entries to the replica, in order. Its
- * decoder holds the shard at exactly {@link #getPosition}, whereas the replica can be ahead.
+ * decoder holds the shard at exactly {@link #getPosition} after {@link #finishDecoding}, whereas
+ * the replica can be ahead.
  */
 final class ReplicatedLog {
   /** Further as-of times are ignored until the log has reached an earlier one. */
@@ -45,6 +47,9 @@ final class ReplicatedLog {
   private LogReader reader;
   private SlotEntries slotEntries;
   private boolean hasFailed;
+
+  /** Until it is finished, another thread can change the reader. */
+  private @Nullable DecodeTask startedTask;
 
   // This post's last notice as the first standby, and the local time before which nothing after it
   // was saved.
@@ -101,7 +106,11 @@ final class ReplicatedLog {
     return versionFloor;
   }
 
+  /** Call {@link #finishDecoding} first, unless the log has no unapplied commit. */
   LogReader getReader() {
+    if (startedTask != null && startedTask.getByteCount() > 0) {
+      throw new IllegalStateException("the reader of shard " + shard + " has a started task");
+    }
     return reader;
   }
 
@@ -172,6 +181,7 @@ final class ReplicatedLog {
     position = newPosition;
     versionFloor = newVersionFloor;
     reader = newReader;
+    startedTask = null;
     slotEntries = new SlotEntries(replica);
   }
 
@@ -197,16 +207,16 @@ final class ReplicatedLog {
 
   /** Applies all saved entries that continue the log. */
   void applySavedEntries() {
-    DecodeTask task = createDecodeTask(Long.MAX_VALUE, false);
-    task.run();
-    applyDecodedEntries(task);
+    startDecoding(Long.MAX_VALUE, false);
+    finishDecoding();
   }
 
   /**
-   * Returns a task for about {@code maxByteCount} of the saved entries that continue the log. The
-   * caller must run it and call {@link #applyDecodedEntries} before any other use of this log.
+   * Returns a task for about {@code maxByteCount} of the saved entries that continue the log.
+   * {@link #finishDecoding} applies them.
    */
-  DecodeTask createDecodeTask(long maxByteCount, boolean compacts) {
+  DecodeTask startDecoding(long maxByteCount, boolean compacts) {
+    finishDecoding();
     List<LogEntry> entries = new ArrayList<>();
     LogPosition end = position;
     long byteCount = 0;
@@ -219,10 +229,18 @@ final class ReplicatedLog {
       end = entry.end();
       byteCount += entry.getByteCount();
     }
-    return new DecodeTask(reader, entries, compacts);
+    startedTask = new DecodeTask(reader, entries, compacts);
+    return startedTask;
   }
 
-  void applyDecodedEntries(DecodeTask task) {
+  /** Applies the entries of the started task, if there is one. */
+  void finishDecoding() {
+    DecodeTask task = startedTask;
+    if (task == null) {
+      return;
+    }
+    startedTask = null;
+    task.join();
     for (DecodeTask.DecodedEntry decoded : task.getDecodedEntries()) {
       applyEntry(decoded.entry(), decoded.slots(), decoded.states());
     }

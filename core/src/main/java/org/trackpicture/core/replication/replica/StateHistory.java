@@ -13,8 +13,9 @@ import org.trackpicture.core.wire.ByteWriter;
 /**
  * The states that the replica replaced in the last seconds. A new subscriber holds such states, and
  * the codec can continue from them. Each step is a record of about 10 bytes: the distance to the
- * track's previous record or 0, with a flag, and then the differences of a move. Without the flag, a second flag selects a number of versions and those differences, or the index of a
- * whole state. A record's number is its offset in the sequence of all pages.
+ * track's previous record or 0, with a flag, and then the differences of a move. Without the flag,
+ * a second flag selects a number of versions and those differences, or the index of a whole state.
+ * A record's number is its offset in the sequence of all pages.
  */
 public final class StateHistory {
   /** Covers the detection of a lost relay, the radio's lag and the transfer of its inventory. */
