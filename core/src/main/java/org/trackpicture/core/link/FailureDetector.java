@@ -201,6 +201,8 @@ final class FailureDetector {
     lastHeardMillis = nowMillis;
     boolean endsSilence = isSilent;
     isSilent = false;
+    // A single probe ends the silence. The peer's other datagrams follow once it has the answer.
+    expectationStartMillis = endsSilence && !isDirect ? nowMillis : expectationStartMillis;
     unheardStartMillis = endsSilence ? NEVER : unheardStartMillis;
     return endsSilence;
   }

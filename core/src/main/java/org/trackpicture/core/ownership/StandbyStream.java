@@ -78,8 +78,8 @@ final class StandbyStream {
         writerAndEntry -> {
           writer = writerAndEntry.getKey();
           LogEntry entry = writerAndEntry.getValue();
-          List<LogEntry> startEntries = logEpoch > 0 ? List.of(entry) : List.of();
-          logs.addEntries(grant.shard(), startEntries);
+          List<LogEntry> startEntries =
+              logs.appendEntries(grant, logEpoch > 0 ? List.of(entry) : List.of());
           List<LogEntry> tail = logs.getTail(grant, entry.end());
           for (Incarnation standby : grant.standbys()) {
             boolean isAtEnd = standbysAtEnd.contains(standby);

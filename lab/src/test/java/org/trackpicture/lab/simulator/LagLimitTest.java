@@ -91,7 +91,6 @@ class LagLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "cut-path-delays-picture", message = "lag in ms")
   void pathWithALongDelayIsCut() {
     assertLagsWithinLimit(
         10,
@@ -101,6 +100,24 @@ class LagLimitTest {
               loaded,
               loaded.cluster.getMachines(),
               () -> loaded.cluster.network.addCut(Cut.createBetween(0, 1)));
+        });
+  }
+
+  @Test
+  void ownerWithALongDelayIsCutFromBothStandbys() {
+    assertLagsWithinLimit(
+        2,
+        seed -> {
+          LoadedCluster loaded = startCluster(createLinks(LONG_SATELLITE, 5, 0), 300, seed);
+          List<Integer> memberIds = loaded.cluster.getGrant(0).getMemberIds();
+          return measureMaxLagMillis(
+              loaded,
+              loaded.cluster.getMachines(),
+              () ->
+                  memberIds.stream()
+                      .skip(1)
+                      .map(standbyId -> Cut.createBetween(memberIds.get(0), standbyId))
+                      .forEach(loaded.cluster.network::addCut));
         });
   }
 

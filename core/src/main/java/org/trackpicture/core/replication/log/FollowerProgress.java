@@ -14,6 +14,7 @@ final class FollowerProgress {
   private static final int MAX_FETCH_COUNT = 1_024;
 
   private final ReplicatedLog log;
+  private final LogMessage.Subscribe request;
   private final ArrayDeque<EntryStore.Range> fetches = new ArrayDeque<>();
   private LogPosition sentNotice = LogPosition.NONE;
   private LogPosition snapshotPosition = LogPosition.NONE;
@@ -32,6 +33,7 @@ final class FollowerProgress {
 
   FollowerProgress(ReplicatedLog log, LogMessage.Subscribe request, long nowMillis) {
     this.log = log;
+    this.request = request;
     sentPosition = request.position();
     baseIndex = request.baseIndex();
     omitsFromMillis =
@@ -91,7 +93,7 @@ final class FollowerProgress {
       LogEntry entry = log.getStore().findSavedSuccessor(sentPosition);
       if (entry != null) {
         sentPosition = entry.end();
-        if (!entry.isForwarded() || nowMillis < omitsFromMillis) {
+        if (!entry.isForwarded() || nowMillis < omitsFromMillis || isSentOverCutPath(entry)) {
           output.writeEntry(log.getShard(), entry);
         }
       } else if (baseIndex == LogMessage.NO_BASE || baseIndex >= sentPosition.index()) {
@@ -116,6 +118,13 @@ final class FollowerProgress {
       sentNotice = log.getOwnNotice();
       writeClaim(output, nowMillis, 0);
     }
+  }
+
+  private boolean isSentOverCutPath(LogEntry entry) {
+    LogPosition received = request.receivedPosition();
+    return received != null
+        && entry.end().isAfter(received)
+        && request.cutIds().contains(log.getSenderId(entry.end().epoch()));
   }
 
   /** Writes the entries that the follower has requested. */

@@ -135,16 +135,10 @@ final class FollowerSession {
     }
   }
 
-  /**
-   * Each standby also sends its {@code commit}, so a loss on the path from the other one delays a
-   * follower by one hop between the standbys, and not until the retransmission.
-   */
-  void forwardNotice(int shard, LogPosition position, LogPosition commit) {
+  /** Sends a position without a subscription, unless a long queue would make it obsolete. */
+  void forwardPosition(Kind kind, int shard, LogPosition position) {
     if (links.getQueuedBytes(peerId, Channel.PICTURE) <= MAX_QUEUED_BYTES) {
-      output.writePosition(Kind.SECOND_NOTICE, shard, position);
-      if (commit.epoch() == position.epoch()) {
-        output.writePosition(Kind.EARLY_COMMIT, shard, commit);
-      }
+      output.writePosition(kind, shard, position);
     }
   }
 

@@ -29,6 +29,7 @@ final class LogFollower {
   private final ClusterSettings settings;
   private final Links links;
   private final ClusterView view;
+  private final CutPaths cutPaths;
   private final Replica replica;
   private final List<ReplicatedLog> logs;
   private final List<ShardFollower> followers;
@@ -59,11 +60,12 @@ final class LogFollower {
     installations = new TaskQueue(background);
     this.replica = replica;
     this.logs = logs;
+    cutPaths = new CutPaths(links, view);
     followers =
         logs.stream()
             .map(
                 log ->
-                    new ShardFollower(counters, links, view, sourceMonitor, log, candidateOffset))
+                    new ShardFollower(counters, links, view, cutPaths, sourceMonitor, log, candidateOffset))
             .toList();
   }
 
@@ -146,6 +148,7 @@ final class LogFollower {
 
   /** Without {@code followsAll}, this post follows only the standbys whose relay it is. */
   void runDueTasks(boolean followsAll, long nowMillis) {
+    cutPaths.refreshPaths(nowMillis);
     BitSet latePrimaryIds = findLatePrimaries();
     int maxLateCount = Math.max(MIN_SUBSTITUTED_PRIMARY_COUNT, formatsByPeer.size() / 8);
     // So many are late that the cause is this post, or a general overload.
@@ -182,7 +185,7 @@ final class LogFollower {
 
   private boolean hasSilentPartner(Grant grant) {
     return grant.getMemberIds().stream()
-        .anyMatch(postId -> postId != view.getLocalPostId() && links.isSilent(postId));
+        .anyMatch(postId -> postId != view.getLocalPostId() && cutPaths.isSilent(postId));
   }
 
   private BitSet findLatePrimaries() {

@@ -5,16 +5,33 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.log.RecordFormat.Kind;
 
-/** Sends entries and notices to every follower outside their group, without a subscription. */
+/**
+ * Sends entries, notices and commits to every follower outside their group, without a subscription.
+ */
 final class LogForwarder {
+  /** With two of the longest hops, an owner's commit arrives well within the lag bound. */
+  private static final long COMMIT_INTERVAL_MILLIS = TimeBase.HEARTBEAT_MILLIS;
+
+  /** What this post has sent as the owner or the first standby of one shard. */
+  private static final class ShardState {
+    private LogPosition announcedCommit = LogPosition.NONE;
+    private long nextCommitMillis = Long.MIN_VALUE;
+    private LogPosition tailEnd = LogPosition.NONE;
+    private int noticedEpoch;
+    private long firstNoticeMillis;
+  }
+
   private final Clock clock;
   private final Links links;
   private final ClusterView view;
@@ -22,8 +39,7 @@ final class LogForwarder {
   private final LogRates rates;
   private final IntSupplier relayPredictor;
 
-  /** By shard, the commit that {@link #announceTail} has sent last. */
-  private final LogPosition[] announcedCommits;
+  private final ShardState[] states;
 
   LogForwarder(
       Clock clock,
@@ -39,8 +55,8 @@ final class LogForwarder {
     this.rates = rates;
     this.relayPredictor = relayPredictor;
     this.view = view;
-    announcedCommits = new LogPosition[settings.getShardCount()];
-    Arrays.fill(announcedCommits, LogPosition.NONE);
+    states = new ShardState[settings.getShardCount()];
+    Arrays.setAll(states, shard -> new ShardState());
   }
 
   void forwardEntries(LogMessage.Forward message) {
@@ -49,13 +65,57 @@ final class LogForwarder {
         view.getGrant(message.shard()), session -> session.forwardEntries(message, nowMillis));
   }
 
-  /** Sends the notice of this post, the second standby of {@code grant}, to the followers. */
-  void forwardNotice(Grant grant, LogPosition position, LogPosition commit) {
-    if (!view.isRadio(view.getLocalPostId())) {
-      forEachFollower(grant, session -> session.forwardNotice(grant.shard(), position, commit));
+  /** Returns the post that sends the entries of {@code grant}, unless a forwarder does. */
+  static int getSenderId(Grant grant, ClusterView view) {
+    return (view.isRadio(grant.owner().postId()) ? grant.standby() : grant.owner()).postId();
+  }
+
+  /**
+   * Sends the notice of this post, the second standby of {@code grant}. It also sends its {@code
+   * commit}, so a loss on the path from the other standby delays a follower by one hop between
+   * them, and not until the retransmission.
+   */
+  void forwardSecondNotice(Grant grant, LogPosition position, LogPosition commit) {
+    forwardPosition(grant, Kind.SECOND_NOTICE, position, session -> true);
+    if (commit.epoch() == position.epoch()) {
+      forwardPosition(grant, Kind.EARLY_COMMIT, commit, session -> true);
     }
   }
 
+  /**
+   * Sends the notice of this post, the first standby of {@code grant}, to the followers whose
+   * subscriptions are still on their way after the start of the epoch.
+   */
+  void forwardFirstNotice(Grant grant, LogPosition position, boolean isOneOfTwo) {
+    ShardState state = states[grant.shard()];
+    long nowMillis = clock.getMonotonicMillis();
+    if (state.noticedEpoch != grant.epoch()) {
+      state.noticedEpoch = grant.epoch();
+      state.firstNoticeMillis = nowMillis;
+    }
+    if (nowMillis - state.firstNoticeMillis < TimeBase.VOTE_BOUND_MILLIS) {
+      forwardPosition(
+          grant,
+          isOneOfTwo ? Kind.FIRST_NOTICE : Kind.EARLY_COMMIT,
+          position,
+          session -> session.findProgress(grant.shard()).isEmpty());
+    }
+  }
+
+  private void forwardPosition(
+      Grant grant, Kind kind, LogPosition position, Predicate<FollowerSession> isReceiver) {
+    if (!view.isRadio(view.getLocalPostId())) {
+      forEachFollower(
+          grant,
+          session -> {
+            if (isReceiver.test(session)) {
+              session.forwardPosition(kind, grant.shard(), position);
+            }
+          });
+    }
+  }
+
+  /** An overdue peer still gets its copy, because this post may be the one that hears nothing. */
   private void forEachFollower(@Nullable Grant grant, Consumer<FollowerSession> action) {
     List<Integer> memberIds = grant == null ? List.of() : grant.getMemberIds();
 
@@ -65,30 +125,39 @@ final class LogForwarder {
           && view.getRoster().isMember(peerId)
           && rates.followsLogs(peerId)
           && links.isHeard(peerId)
-          && !links.isSilent(peerId)) {
+          && !links.isSuspected(peerId)) {
         action.accept(server.openSession(peerId));
       }
     }
   }
 
   /**
-   * Announces the last saved entries of {@code log} if this post owns it and its standby has
-   * failed. The standby may have acknowledged them without sending them, and its successor needs a
-   * vote.
+   * Announces the commit of {@code log} if this post owns it. A follower that hears no standby, or
+   * whose notice was lost with its standby, then needs neither a subscription nor the next epoch.
    */
-  void announceTail(ReplicatedLog log) {
-    int shard = log.getShard();
-    int localId = view.getLocalPostId();
-    Grant grant = view.getGrant(shard);
-    LogPosition announced = announcedCommits[shard];
+  void announceCommit(ReplicatedLog log, long nowMillis) {
+    Grant grant = view.getGrant(log.getShard());
+    ShardState state = states[log.getShard()];
     LogPosition commit = log.getStore().getCommit();
-    if (grant == null
-        || grant.owner().postId() != localId
-        || !commit.isAfter(announced)
-        || !hasFailed(grant.standby())) {
+    if (grant == null || grant.owner().postId() != view.getLocalPostId()) {
       return;
     }
-    announcedCommits[shard] = commit;
+    if (commit.isAfter(state.tailEnd) && hasFailed(grant.standby())) {
+      announceTail(log, state.tailEnd, commit);
+      state.tailEnd = commit;
+    } else if (commit.isAfter(state.announcedCommit) && nowMillis >= state.nextCommitMillis) {
+      forwardPosition(grant, Kind.EARLY_COMMIT, commit, session -> true);
+    } else {
+      return;
+    }
+    state.announcedCommit = commit;
+    state.nextCommitMillis = nowMillis + COMMIT_INTERVAL_MILLIS;
+  }
+
+  /** The failed standby may have acknowledged entries without sending them. */
+  private void announceTail(ReplicatedLog log, LogPosition announced, LogPosition commit) {
+    int shard = log.getShard();
+    int localId = view.getLocalPostId();
     List<LogEntry> entries = new ArrayList<>(log.getStore().getTail(commit));
     entries.removeIf(entry -> entry.isForwarded() || !entry.end().isAfter(announced));
     LogMessage.Forward message = new LogMessage.Forward(shard, commit, List.copyOf(entries));

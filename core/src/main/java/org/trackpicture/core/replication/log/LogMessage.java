@@ -1,6 +1,7 @@
 package org.trackpicture.core.replication.log;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.replication.channel.MessageTable;
 import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.wire.Signed;
@@ -32,9 +33,12 @@ sealed interface LogMessage extends PictureMessage.OfShard {
    * Starts or restarts a subscription.
    *
    * @param baseIndex the follower's watermark, from which a snapshot can be a difference
-   * @param lacksEntries whether the follower probably gets no entries from the owner
+   * @param lacksEntries whether the follower has probably missed the last entries
+   * @param cutIds the members that the follower does not hear, whose entries the source passes on
+   * @param receivedPosition with {@code cutIds}, the end of the entries that the follower has, saved
+   *     or not
    */
-  record Subscribe(int shard, LogPosition position, @Signed long baseIndex, boolean lacksEntries)
+  record Subscribe(int shard, LogPosition position, @Signed long baseIndex, boolean lacksEntries, List<Integer> cutIds, @Nullable LogPosition receivedPosition)
       implements LogMessage {}
 
   record Unsubscribe(int shard) implements LogMessage {}

@@ -164,8 +164,9 @@ public final class LogReplication {
       Grant grant, int standbyIndex, LogPosition position, boolean isOneOfTwo) {
     if (standbyIndex == 0) {
       logs.get(grant.shard()).setOwnNotice(position, isOneOfTwo);
+      forwarder.forwardFirstNotice(grant, position, isOneOfTwo);
     } else {
-      forwarder.forwardNotice(grant, position, logs.get(grant.shard()).getStore().getCommit());
+      forwarder.forwardSecondNotice(grant, position, logs.get(grant.shard()).getStore().getCommit());
     }
   }
 
@@ -273,7 +274,10 @@ public final class LogReplication {
     server.removeSessions(peerId -> !view.getRoster().isMember(peerId));
     isCongested = server.isCongested();
     follower.runDueTasks(isFollowing(), nowMillis);
-    logs.forEach(forwarder::announceTail);
+    for (ReplicatedLog log : logs) {
+      log.recordSender();
+      forwarder.announceCommit(log, nowMillis);
+    }
     audit.runDueTasks(nowMillis);
   }
 

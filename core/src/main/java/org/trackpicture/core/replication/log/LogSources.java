@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication.log;
 
+import java.util.function.IntPredicate;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.TimeBase;
@@ -26,6 +27,7 @@ final class LogSources {
 
   private final Links links;
   private final ClusterView view;
+  private final CutPaths cutPaths;
   private final ShardReplica held;
   private int primaryId = NONE;
   private int substituteId = NONE;
@@ -38,8 +40,9 @@ final class LogSources {
   private boolean isPrimaryLate;
 
   /** {@code candidateOffset} differs between posts, so that they choose different substitutes. */
-  LogSources(Links links, ClusterView view, ShardReplica held, int candidateOffset) {
+  LogSources(Links links, ClusterView view, CutPaths cutPaths, ShardReplica held, int candidateOffset) {
     this.links = links;
+    this.cutPaths = cutPaths;
     this.held = held;
     this.view = view;
     lastCandidateId = candidateOffset;
@@ -59,7 +62,11 @@ final class LogSources {
   }
 
   boolean isPathSilent() {
-    return primaryId != NONE && links.isSilent(primaryId);
+    return primaryId != NONE && cutPaths.isSilent(primaryId);
+  }
+
+  boolean hasNoBacklog(long nowMillis) {
+    return nowMillis - held.getAsOfMillis() < MAX_REPLACEMENT_LAG_MILLIS;
   }
 
   boolean containsPeer(int peerId) {
@@ -106,7 +113,7 @@ final class LogSources {
       claimDueMillis = wasPublisher ? nowMillis : Long.MAX_VALUE;
     }
     boolean isPrimarySilent =
-        !isPeer(preferredId) || links.isSilent(preferredId) || nowMillis >= claimDueMillis;
+        !isPeer(preferredId) || cutPaths.isSilent(preferredId) || nowMillis >= claimDueMillis;
     if (preferredId != primaryId || isPrimarySilent) {
       // A primary that is heard again needs a round trip or more for its retransmissions.
       primaryDeadlineMillis = isPrimarySilent && isCurrent ? nowMillis : trialEndMillis;
@@ -115,32 +122,45 @@ final class LogSources {
 
     boolean delivers = !isPrimarySilent && nowMillis < primaryDeadlineMillis;
     isPrimaryLate = !delivers && primaryId != NONE && view.isReachable(primaryId);
-    if (delivers || (isPrimaryLate && isOverloaded)) {
+    // Only a post outside the group can still get the notices of all standbys.
+    boolean lacksNotices =
+        grant.getMemberIds().contains(view.getLocalPostId())
+            && !cutPaths.findCutMemberIds(grant).isEmpty();
+    int outsiderId = lacksNotices && !isOverloaded ? findOutsider(grant) : NONE;
+    if (outsiderId != NONE && hasNoBacklog(nowMillis) && !isSubstituteBusy) {
+      substituteId = outsiderId;
+      nextSubstituteMillis = trialEndMillis;
+    } else if (delivers || (isPrimaryLate && isOverloaded)) {
       substituteId = NONE;
       // A post that is far behind would get its backlog twice, so it waits longer for its primary.
       nextSubstituteMillis = isCurrent ? nowMillis : trialEndMillis;
-    } else if (nowMillis - held.getAsOfMillis() < MAX_REPLACEMENT_LAG_MILLIS
+    } else if (hasNoBacklog(nowMillis)
         && !isSubstituteBusy
         && isCandidate(proposedStandbyId)) {
       substituteId = proposedStandbyId;
       nextSubstituteMillis = trialEndMillis;
     } else if (substituteId == NONE
-        ? nowMillis >= nextSubstituteMillis
+        ? nowMillis >= nextSubstituteMillis || (cutPaths.isCut(preferredId) && hasNoBacklog(nowMillis))
         : !isCandidate(substituteId)
             || (nowMillis >= nextSubstituteMillis && !isCurrent && !isSubstituteBusy)) {
       int lastStandbyId = grant.getLastStandby().postId();
       substituteId =
-          substituteId == NONE && isCandidate(lastStandbyId) ? lastStandbyId : findNextCandidate();
+          substituteId == NONE && isCandidate(lastStandbyId) ? lastStandbyId : findNextPost(this::isCandidate);
       nextSubstituteMillis = trialEndMillis;
     }
     proposedStandbyId = NONE;
   }
 
-  private int findNextCandidate() {
+  private int findOutsider(Grant grant) {
+    IntPredicate isOutsider = id -> isCandidate(id) && !grant.getMemberIds().contains(id);
+    return isOutsider.test(substituteId) ? substituteId : findNextPost(isOutsider);
+  }
+
+  private int findNextPost(IntPredicate isSuitable) {
     int postCount = view.getRoster().posts().size();
     for (int count = 0; count < postCount; count++) {
       lastCandidateId = (lastCandidateId + 1) % postCount;
-      if (isCandidate(lastCandidateId)) {
+      if (isSuitable.test(lastCandidateId)) {
         return lastCandidateId;
       }
     }
@@ -152,10 +172,10 @@ final class LogSources {
         && isPeer(postId)
         && !view.isRadio(postId)
         && links.isHeard(postId)
-        && !links.isSilent(postId);
+        && !cutPaths.isSilent(postId);
   }
 
-  boolean isPeer(int postId) {
+  private boolean isPeer(int postId) {
     return postId != view.getLocalPostId() && view.getRoster().isMember(postId);
   }
 }

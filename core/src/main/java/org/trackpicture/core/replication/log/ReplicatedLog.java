@@ -3,6 +3,9 @@ package org.trackpicture.core.replication.log;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -25,6 +28,9 @@ final class ReplicatedLog {
   /** Further as-of times are ignored until the log has reached an earlier one. */
   private static final int MAX_CLAIM_COUNT = 64;
 
+  /** A follower that lacks the entries of an older epoch fetches them. */
+  private static final int MAX_SENDER_COUNT = 4;
+
   // The approximate size of a snapshot.
   private static final int SNAPSHOT_BASE_BYTES = 2_048;
   private static final int SNAPSHOT_BYTES_PER_TRACK = 20;
@@ -41,6 +47,7 @@ final class ReplicatedLog {
   private final EntryStore store = new EntryStore();
   private final ArrayDeque<Claim> claims = new ArrayDeque<>();
   private final Counters.Counter receivedStateCounter;
+  private final NavigableMap<Integer, Integer> senderIdsByEpoch = new TreeMap<>();
   private LogPosition position = LogPosition.NONE;
   private long versionFloor;
   private long asOfMillis = AsOfTimes.NEVER_MILLIS;
@@ -91,6 +98,21 @@ final class ReplicatedLog {
     return getShardReplica().lacksRetainedTombstones()
         ? LogMessage.NO_BASE
         : getShardReplica().getWatermark();
+  }
+
+  /** Notes the post that sends the entries of the present grant to the followers. */
+  void recordSender() {
+    Grant grant = view.getGrant(shard);
+    if (grant != null) {
+      senderIdsByEpoch.put(grant.epoch(), LogForwarder.getSenderId(grant, view));
+      senderIdsByEpoch.headMap(grant.epoch() - MAX_SENDER_COUNT, true).clear();
+    }
+  }
+
+  /** Returns the sender of {@code epoch}, or of the last known epoch before it, or -1. */
+  int getSenderId(int epoch) {
+    Map.Entry<Integer, Integer> known = senderIdsByEpoch.floorEntry(epoch);
+    return known == null ? -1 : known.getValue();
   }
 
   EntryStore getStore() {

@@ -22,11 +22,19 @@ final class ShardFollower {
   private final Counters counters;
   private final Links links;
   private final ClusterView view;
+  private final CutPaths cutPaths;
   private final SourceMonitor sourceMonitor;
   private final ReplicatedLog log;
   private final LogSources sources;
 
   private boolean lacksEntries;
+
+  /** See {@link LogMessage.Subscribe#cutIds}. */
+  private List<Integer> cutIds = List.of();
+
+  /** The {@code cutIds} when all subscriptions were last started. */
+  private List<Integer> subscribedCutIds = List.of();
+
   private LogPosition checkedPosition = LogPosition.NONE;
 
   /** The commits at the last searches for gaps. Entries up to the first one are late. */
@@ -42,6 +50,7 @@ final class ShardFollower {
       Counters counters,
       Links links,
       ClusterView view,
+      CutPaths cutPaths,
       SourceMonitor sourceMonitor,
       ReplicatedLog log,
       int candidateOffset) {
@@ -49,8 +58,9 @@ final class ShardFollower {
     this.links = links;
     this.view = view;
     this.sourceMonitor = sourceMonitor;
+    this.cutPaths = cutPaths;
     this.log = log;
-    sources = new LogSources(links, view, log.getShardReplica(), candidateOffset);
+    sources = new LogSources(links, view, cutPaths, log.getShardReplica(), candidateOffset);
   }
 
   /** Records that a source has sent or omitted every entry up to {@code position}. */
@@ -71,17 +81,19 @@ final class ShardFollower {
       @Nullable Grant grant, boolean isSubstituteBusy, boolean isOverloaded, long nowMillis) {
     int oldPrimaryId = sources.getPrimaryId();
     int oldSubstituteId = sources.getSubstituteId();
+    boolean hasSenderPathChanged = false;
     if (grant == null) {
       sources.clearSources();
     } else {
-      int ownerId = grant.owner().postId();
       // A replaced first standby has had no source, and the owner may not reach it.
-      lacksEntries =
-          (oldPrimaryId == NONE && oldSubstituteId == NONE)
-              || (sources.isPeer(ownerId) && !view.isRadio(ownerId) && links.isSilent(ownerId));
+      lacksEntries = oldPrimaryId == NONE && oldSubstituteId == NONE;
+      // A post that is far behind would get its backlog twice.
+      cutIds = isOverloaded || !sources.hasNoBacklog(nowMillis) ? List.of() : findCutIds(grant);
+      int senderId = LogForwarder.getSenderId(grant, view);
+      hasSenderPathChanged = cutIds.contains(senderId) != subscribedCutIds.contains(senderId);
       sources.selectSources(grant, isSubstituteBusy, isOverloaded, nowMillis);
     }
-    boolean restarts = log.takeFailure();
+    boolean restarts = log.takeFailure() || hasSenderPathChanged;
     if (!log.getPosition().equals(checkedPosition)) {
       checkedPosition = log.getPosition();
       refetchMillis = nowMillis + SourceMonitor.SOURCE_TRIAL_MILLIS;
@@ -93,7 +105,27 @@ final class ShardFollower {
     }
   }
 
+  /** The last entries of a lost owner can have reached its standbys, but no follower. */
+  private List<Integer> findCutIds(Grant grant) {
+    int logSenderId = log.getSenderId(log.getPosition().epoch());
+    List<Integer> memberIds = cutPaths.findCutMemberIds(grant);
+    return logSenderId == NONE || !cutPaths.isCut(logSenderId) || memberIds.contains(logSenderId)
+        ? memberIds
+        : Stream.concat(memberIds.stream(), Stream.of(logSenderId)).toList();
+  }
+
+  private LogPosition findReceivedPosition() {
+    LogPosition end = log.getPosition();
+    for (LogEntry next = log.getStore().findEntryAfter(end);
+        next != null && next.previous().equals(end);
+        next = log.getStore().findEntryAfter(end)) {
+      end = next.end();
+    }
+    return end;
+  }
+
   private void changeSources(List<Integer> oldPeerIds, boolean restarts) {
+    subscribedCutIds = restarts ? cutIds : subscribedCutIds;
     for (int peerId : getSourceIds()) {
       boolean isNew = !oldPeerIds.contains(peerId);
       if (isNew) {
@@ -122,7 +154,7 @@ final class ShardFollower {
       // A replica that a stream has taken past the log needs a snapshot, not the entries between.
       LogPosition position = log.isAtWatermark() ? log.getPosition() : LogPosition.NONE;
       sendToMember(
-          peerId, new LogMessage.Subscribe(log.getShard(), position, baseIndex, lacksEntries));
+          peerId, new LogMessage.Subscribe(log.getShard(), position, baseIndex, lacksEntries, cutIds, cutIds.isEmpty() ? null : findReceivedPosition()));
     }
   }
 
