@@ -149,6 +149,10 @@ final class ShardMember {
   void sealLog() {
     receiver.cancelEpochStart();
     Objects.requireNonNull(standbyRole).sealLog();
+    partners.stream()
+        .skip(1)
+        .filter(other -> partnerMonitor.assessPartner(other) == PartnerMonitor.Verdict.HEALTHY)
+        .forEach(standbyRole::shareLog);
   }
 
   /** Returns whether the epoch can save nothing more, even if all members are healthy. */
@@ -260,6 +264,10 @@ final class ShardMember {
               long noticedIndex = commits == null ? -1 : commits.getNoticedIndex(standby);
               return copies.hasSentLog(standby)
                   || noticedIndex == storedLog.getLog().getIndex()
+                  || (standbyRole != null
+                      && standbyRole.hasSharedLog()
+                      && noticedIndex >= 0
+                      && noticedIndex < storedLog.getLog().getIndex())
                   || (ownerRole == null
                       ? newGrant.reason() == Grant.Reason.HANDOFF
                       : noticedIndex >= 0 && !brokenStandbyIds.contains(standby.postId()));
@@ -326,10 +334,10 @@ final class ShardMember {
     Objects.requireNonNull(standbyRole).onEpochStored();
   }
 
-  void onAppend(Append append) {
+  void onAppend(int senderId, Append append) {
     StandbyRole role = append.epoch() == getEpoch() ? standbyRole : previousStandbyRole;
     if (role != null && role.getEpoch() == append.epoch()) {
-      role.onAppend(append);
+      role.onAppend(senderId, append);
     }
   }
 

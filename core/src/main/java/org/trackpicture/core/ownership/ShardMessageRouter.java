@@ -64,7 +64,7 @@ final class ShardMessageRouter {
   }
 
   private void onAppend(int senderId, Append append) {
-    members.apply(append.shard()).onAppend(append);
+    members.apply(append.shard()).onAppend(senderId, append);
     checkEpoch(senderId, append.shard(), append.epoch());
   }
 

@@ -9,7 +9,9 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Counters;
@@ -48,6 +50,7 @@ final class StandbyRole {
 
   // The owner limits its unsaved entries, and with them these queues.
   private final List<Append> waitingAppends = new ArrayList<>();
+  private final ArrayDeque<Append> unsavedAppends = new ArrayDeque<>();
   private final ArrayDeque<SyncedIndex> unnoticedIndexes = new ArrayDeque<>();
 
   /** By candidate. The owner's value holds for all of them. */
@@ -65,6 +68,7 @@ final class StandbyRole {
   private @Nullable Notice lastNotice;
   private long publishedIndex;
   private boolean isSealed;
+  private boolean hasSharedLog;
   private boolean hasEnded;
 
   StandbyRole(
@@ -108,6 +112,25 @@ final class StandbyRole {
   }
 
   /**
+   * Sends the {@code other} standby the entries of the sealed log that it has not given notice of.
+   * It does the same, so the two logs are equal before the vote ends and need no transfer.
+   */
+  void shareLog(Incarnation other) {
+    long noticedIndex = commits.getNoticedIndex(other);
+    if (!hasSharedLog && noticedIndex >= 0 && grant.clusterVersion() >= ClusterVersions.V8) {
+      hasSharedLog = true;
+      unsavedAppends.stream()
+          .filter(append -> append.getLastEntry().end().index() > noticedIndex)
+          .forEach(append -> messenger.sendToMember(other.postId(), append));
+    }
+  }
+
+  /** Returns whether the other standby has been sent every entry that it lacks. */
+  boolean hasSharedLog() {
+    return hasSharedLog;
+  }
+
+  /**
    * The reset can have discarded entries or notices, and an owner that does not yet know the grant
    * ignores it.
    */
@@ -140,17 +163,21 @@ final class StandbyRole {
               reader = newReader;
               List<Append> appends = List.copyOf(waitingAppends);
               waitingAppends.clear();
-              appends.forEach(this::onAppend);
+              appends.forEach(append -> onAppend(grant.owner().postId(), append));
             });
   }
 
   /**
    * After the end of the epoch an entry is still stored, without a notice. The next epoch can then
-   * start without a transfer, although its grant has overtaken that entry.
+   * start without a transfer, although its grant has overtaken that entry. So is one from the other
+   * standby after the seal.
    */
-  void onAppend(Append append) {
+  void onAppend(int senderId, Append append) {
+    if (!append.getLastEntry().end().isAfter(readPosition)) {
+      return;
+    }
     dissemination.getLogs().addEntries(grant.shard(), append.entries());
-    if (isSealed) {
+    if (isSealed && senderId == grant.owner().postId()) {
       counters.incrementCounter("stale_epoch_rejections");
     } else if (reader == null) {
       waitingAppends.add(append);
@@ -172,7 +199,10 @@ final class StandbyRole {
     readPosition = storedLog.getPosition();
     // The owner's commit bypasses a cut path between the standbys.
     commits.addCommit(append.commitIndex(), membership.getClusterTimeMillis());
-    giveNoticeAfterSync(batch.index(), standbyIndex == 0 ? append.gateIds() : List.of());
+    if (!isSealed) {
+      unsavedAppends.add(append);
+      giveNoticeAfterSync(batch.index(), standbyIndex == 0 ? append.gateIds() : List.of());
+    }
   }
 
   private LogBatch decodeBatch(Append append) {
@@ -244,6 +274,10 @@ final class StandbyRole {
 
   /** Applies the saved {@code position} of this epoch to the replica. */
   void onCommit(LogPosition position) {
+    while (!unsavedAppends.isEmpty()
+        && !unsavedAppends.getFirst().getLastEntry().end().isAfter(position)) {
+      unsavedAppends.removeFirst();
+    }
     LogBatch snapshot = startSnapshot;
     if (snapshot != null) {
       startSnapshot = null;

@@ -6,7 +6,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.lab.simulator.SimulatedNetwork.Cut;
 
 class ShardTransferTest {
   private ScriptedCluster script;
@@ -37,6 +39,28 @@ class ShardTransferTest {
     script.healAndConverge(lost);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void standbysWithDifferentLogsStartTheNextEpochWithoutATransfer(int shorterIndex) {
+    script = ScriptedCluster.createGroups(2, 2, 1);
+    script.saveTracks(script.owner, 1_000);
+    script.cluster.network.addCut(
+        Cut.oneWay(script.owner.postId, script.members.get(shorterIndex).postId));
+    script.workload.submitReport(script.owner, script.trackId);
+    script.runForMillis(120);
+    List<Machine> standbys = script.members.subList(1, 3);
+    long transferCount = sumCounter(standbys, "shard_references_received");
+
+    script.owner.crashProcess();
+    script.runUntil(
+        "both standbys show the report",
+        () ->
+            standbys.stream()
+                .allMatch(machine -> machine.getProcess().getPicture().containsKey(script.trackId)));
+
+    assertThat(sumCounter(standbys, "shard_references_received")).isEqualTo(transferCount);
+  }
+
   @Test
   void computedCopyHoldsEverySavedTrackWhenTheOwnerIsLostToo() {
     script = ScriptedCluster.createPairs(6, 1);
@@ -53,7 +77,11 @@ class ShardTransferTest {
   }
 
   private long sumCounter(String name) {
-    return script.others.stream()
+    return sumCounter(script.others, name);
+  }
+
+  private static long sumCounter(List<Machine> machines, String name) {
+    return machines.stream()
         .mapToLong(machine -> ScriptedCluster.getStatus(machine).counters().getOrDefault(name, 0L))
         .sum();
   }
