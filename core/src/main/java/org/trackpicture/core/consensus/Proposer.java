@@ -39,6 +39,7 @@ public final class Proposer {
 
     private Phase phase = Phase.BACKING_OFF;
     private byte @Nullable [] ownValue;
+    private boolean hasSentValue;
     private VoteState.@Nullable Accepted highestAccepted;
 
     /** The incarnation number that cast each vote of the current phase, by voter id. */
@@ -124,6 +125,19 @@ public final class Proposer {
     }
   }
 
+  /**
+   * Takes back this post's value for {@code register}, unless an accept request has left. The
+   * prepare phase goes on.
+   */
+  public boolean tryWithdrawDecree(int register) {
+    Attempt attempt = attempts.get(register);
+    if (attempt == null || attempt.hasSentValue) {
+      return false;
+    }
+    attempt.ownValue = null;
+    return true;
+  }
+
   /** Returns whether a quorum has promised this post's ballot and has accepted no value. */
   boolean isPrepared(int register) {
     Attempt attempt = attempts.get(register);
@@ -185,6 +199,7 @@ public final class Proposer {
             ballot,
             value == null ? null : new VoteState.Accepted(ballot, value));
     attempt.phase = value == null ? Phase.PREPARING : Phase.ACCEPTING;
+    attempt.hasSentValue |= value != null;
     if (value == null) {
       attempt.rosterVersion = localPost.getRoster().version();
     }

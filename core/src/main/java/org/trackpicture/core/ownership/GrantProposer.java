@@ -211,6 +211,15 @@ final class GrantProposer {
         && clock.getMonotonicMillis() - ownProposalMillis > TimeBase.VOTE_BOUND_MILLIS;
   }
 
+  /** Takes back a proposal of present members whose vote is still in its prepare phase. */
+  void tryWithdrawProposal() {
+    if (delegate == null
+        && getGrant().getMembers().containsAll(Objects.requireNonNull(ownProposal).getMembers())
+        && consensus.getProposer().tryWithdrawDecree(Decree.getRegister(shard))) {
+      ownProposal = null;
+    }
+  }
+
   /** Forgets a proposal that is not final, once its delegate has declined it. */
   void expireProposal() {
     if (isDelegateOverdue()) {

@@ -36,8 +36,11 @@ final class OwnerRole {
   /** The unsaved backlog may hold about one second of the slowest link of the group. */
   private static final int UNSAVED_UPDATES_PER_KBPS = 8;
 
-  /** A replacement takes three round trips. A follower gets that backlog as small log entries. */
-  private static final int REPLACEMENT_UPDATES_PER_KBPS = 16;
+  /**
+   * A retransmission takes two round trips, and a replacement three. A follower gets that backlog
+   * as small log entries.
+   */
+  private static final int FOLLOWER_UPDATES_PER_KBPS = 16;
 
   private static final int MAX_UNSAVED_UPDATE_COUNT = 200_000;
 
@@ -366,10 +369,8 @@ final class OwnerRole {
     return Math.min(
         MAX_UNSAVED_UPDATE_COUNT,
         linkKbps
-            * ((isReplacingStandby || !copies.isEmpty())
-                    && logs.isFollower(grant.standby().postId())
-                    && logs.isFollowing()
-                ? REPLACEMENT_UPDATES_PER_KBPS
+            * (logs.isFollower(grant.standby().postId()) && logs.isFollowing()
+                ? FOLLOWER_UPDATES_PER_KBPS
                 : UNSAVED_UPDATES_PER_KBPS));
   }
 }

@@ -36,6 +36,8 @@ import org.trackpicture.core.ownership.PartnerMonitor.Verdict;
  *   <li>{@code COPYING} to {@code PROPOSED}: the candidates hold all that the epoch can save.
  *   <li>{@code COPYING} to {@code ACTIVE} or {@code SEALED}: a candidate has failed, or the suspect
  *       member is healthy again.
+ *   <li>{@code PROPOSED} to {@code ACTIVE} or {@code SEALED}: a proposed member becomes suspect
+ *       before any voter is asked to accept it.
  *   <li>Any state to {@code PROPOSED}: a forced recovery has merged the reachable logs.
  * </ul>
  *
@@ -133,6 +135,10 @@ final class Reconfiguration {
     hadFastOwner |= !membership.isRadio(grant.owner().postId());
     localFastMillis =
         membership.isRadio(local.postId()) ? localFastMillis : clock.getMonotonicMillis();
+    if (getState() == State.PROPOSED && hasFailure && namesSuspectPartner()) {
+      // That grant would save nothing, and the copy and the second vote would have to follow it.
+      proposer.tryWithdrawProposal();
+    }
     State state = getState();
     Incarnation delegate = proposer.getDelegate();
     if (state == State.PROPOSED && delegate != null) {
@@ -154,6 +160,12 @@ final class Reconfiguration {
     if (owner != null) {
       owner.setReplacingStandby(hasFailure || (plannedIds.isEmpty() && !copies.isEmpty()));
     }
+  }
+
+  private boolean namesSuspectPartner() {
+    return Objects.requireNonNull(proposer.getOwnProposal()).getMembers().stream()
+        .filter(partners::contains)
+        .anyMatch(named -> partnerMonitor.assessPartner(named).compareTo(Verdict.SUSPECT) >= 0);
   }
 
   /** A post whose link has just become slow has ended its sessions, and its partners replace it. */

@@ -56,7 +56,8 @@ class ShardTransferTest {
         "both standbys show the report",
         () ->
             standbys.stream()
-                .allMatch(machine -> machine.getProcess().getPicture().containsKey(script.trackId)));
+                .allMatch(
+                    machine -> machine.getProcess().getPicture().containsKey(script.trackId)));
 
     assertThat(sumCounter(standbys, "shard_references_received")).isEqualTo(transferCount);
   }

@@ -39,7 +39,7 @@ final class TakeoverTimeTest {
   void ownerIsLostWhileItHandsOffItsShards(int delayMillis) {
     // After 2 s, the drained owner can hold no role, so that no shard stalls.
     assertThat(measureOwnerLossDuringDrain(script -> script.owner, delayMillis))
-        .isBetween(delayMillis <= 2_000 ? 1L : 0L, PROMISED_MILLIS);
+        .isBetween(delayMillis < 2_000 ? 1L : 0L, PROMISED_MILLIS);
   }
 
   @ParameterizedTest

@@ -55,7 +55,9 @@ final class CutPaths {
     }
     endMillisByPeer.values().removeIf(endMillis -> endMillis <= nowMillis);
     cutIds.stream()
-        .filter(id -> view.isReachable(id) && (links.isSuspected(id) || endMillisByPeer.containsKey(id)))
+        .filter(
+            id ->
+                view.isReachable(id) && (links.isSuspected(id) || endMillisByPeer.containsKey(id)))
         .forEach(id -> endMillisByPeer.put(id, nowMillis + SourceMonitor.SOURCE_TRIAL_MILLIS));
     endMillisByPeer.keySet().forEach(cutIds::set);
   }

@@ -65,7 +65,8 @@ final class LogFollower {
         logs.stream()
             .map(
                 log ->
-                    new ShardFollower(counters, links, view, cutPaths, sourceMonitor, log, candidateOffset))
+                    new ShardFollower(
+                        counters, links, view, cutPaths, sourceMonitor, log, candidateOffset))
             .toList();
   }
 

@@ -35,10 +35,16 @@ sealed interface LogMessage extends PictureMessage.OfShard {
    * @param baseIndex the follower's watermark, from which a snapshot can be a difference
    * @param lacksEntries whether the follower has probably missed the last entries
    * @param cutIds the members that the follower does not hear, whose entries the source passes on
-   * @param receivedPosition with {@code cutIds}, the end of the entries that the follower has, saved
-   *     or not
+   * @param receivedPosition with {@code cutIds}, the end of the entries that the follower has,
+   *     saved or not
    */
-  record Subscribe(int shard, LogPosition position, @Signed long baseIndex, boolean lacksEntries, List<Integer> cutIds, @Nullable LogPosition receivedPosition)
+  record Subscribe(
+      int shard,
+      LogPosition position,
+      @Signed long baseIndex,
+      boolean lacksEntries,
+      List<Integer> cutIds,
+      @Nullable LogPosition receivedPosition)
       implements LogMessage {}
 
   record Unsubscribe(int shard) implements LogMessage {}

@@ -166,7 +166,8 @@ public final class LogReplication {
       logs.get(grant.shard()).setOwnNotice(position, isOneOfTwo);
       forwarder.forwardFirstNotice(grant, position, isOneOfTwo);
     } else {
-      forwarder.forwardSecondNotice(grant, position, logs.get(grant.shard()).getStore().getCommit());
+      forwarder.forwardSecondNotice(
+          grant, position, logs.get(grant.shard()).getStore().getCommit());
     }
   }
 

@@ -40,7 +40,8 @@ final class LogSources {
   private boolean isPrimaryLate;
 
   /** {@code candidateOffset} differs between posts, so that they choose different substitutes. */
-  LogSources(Links links, ClusterView view, CutPaths cutPaths, ShardReplica held, int candidateOffset) {
+  LogSources(
+      Links links, ClusterView view, CutPaths cutPaths, ShardReplica held, int candidateOffset) {
     this.links = links;
     this.cutPaths = cutPaths;
     this.held = held;
@@ -134,18 +135,19 @@ final class LogSources {
       substituteId = NONE;
       // A post that is far behind would get its backlog twice, so it waits longer for its primary.
       nextSubstituteMillis = isCurrent ? nowMillis : trialEndMillis;
-    } else if (hasNoBacklog(nowMillis)
-        && !isSubstituteBusy
-        && isCandidate(proposedStandbyId)) {
+    } else if (hasNoBacklog(nowMillis) && !isSubstituteBusy && isCandidate(proposedStandbyId)) {
       substituteId = proposedStandbyId;
       nextSubstituteMillis = trialEndMillis;
     } else if (substituteId == NONE
-        ? nowMillis >= nextSubstituteMillis || (cutPaths.isCut(preferredId) && hasNoBacklog(nowMillis))
+        ? nowMillis >= nextSubstituteMillis
+            || (cutPaths.isCut(preferredId) && hasNoBacklog(nowMillis))
         : !isCandidate(substituteId)
             || (nowMillis >= nextSubstituteMillis && !isCurrent && !isSubstituteBusy)) {
       int lastStandbyId = grant.getLastStandby().postId();
       substituteId =
-          substituteId == NONE && isCandidate(lastStandbyId) ? lastStandbyId : findNextPost(this::isCandidate);
+          substituteId == NONE && isCandidate(lastStandbyId)
+              ? lastStandbyId
+              : findNextPost(this::isCandidate);
       nextSubstituteMillis = trialEndMillis;
     }
     proposedStandbyId = NONE;

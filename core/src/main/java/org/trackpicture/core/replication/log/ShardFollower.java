@@ -154,7 +154,14 @@ final class ShardFollower {
       // A replica that a stream has taken past the log needs a snapshot, not the entries between.
       LogPosition position = log.isAtWatermark() ? log.getPosition() : LogPosition.NONE;
       sendToMember(
-          peerId, new LogMessage.Subscribe(log.getShard(), position, baseIndex, lacksEntries, cutIds, cutIds.isEmpty() ? null : findReceivedPosition()));
+          peerId,
+          new LogMessage.Subscribe(
+              log.getShard(),
+              position,
+              baseIndex,
+              lacksEntries,
+              cutIds,
+              cutIds.isEmpty() ? null : findReceivedPosition()));
     }
   }
 
