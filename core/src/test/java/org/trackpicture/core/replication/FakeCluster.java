@@ -45,6 +45,10 @@ public final class FakeCluster implements Clock {
   public final List<FakePost> posts = new ArrayList<>();
   public final List<FakeShard> shards;
   public final Set<Integer> isolatedIds = new HashSet<>();
+
+  /** These posts reach only each other. */
+  public final Set<Integer> partitionedIds = new HashSet<>();
+
   public final Set<Set<Integer>> cutPaths = new HashSet<>();
 
   /** Posts whose messages do not arrive, and which are overdue but not yet suspected. */
@@ -126,7 +130,8 @@ public final class FakeCluster implements Clock {
     return getPost(firstId).isRunning
         && getPost(secondId).isRunning
         && !isolatedIds.contains(firstId)
-        && !isolatedIds.contains(secondId);
+        && !isolatedIds.contains(secondId)
+        && partitionedIds.contains(firstId) == partitionedIds.contains(secondId);
   }
 
   public boolean hasPath(int firstId, int secondId) {

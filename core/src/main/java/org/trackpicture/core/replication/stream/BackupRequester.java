@@ -38,6 +38,10 @@ final class BackupRequester {
     return stream;
   }
 
+  List<Integer> getNamedIds() {
+    return namedIds;
+  }
+
   /** The other backup keeps its mirror, and can continue even before the new relay invites it. */
   void onResumed(InboundStream resumed) {
     stream = resumed;

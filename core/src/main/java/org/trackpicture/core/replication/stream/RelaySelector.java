@@ -206,11 +206,15 @@ public final class RelaySelector {
     }
     // Only contact with other posts shows that the silence is not that of this post's link.
     long contactMillis = findLastContactMillis();
+    // A backup that has not acknowledged its request is probably lost too, which the view will
+    // show.
+    int successorId = selectSuccessor();
+    boolean awaitsBackup = hasMirror.test(successorId) && !links.isHeard(successorId);
     replaceRelayIfDue(
         hasAlternative
             && contactMillis - links.getLastHeardMillis(relayId) >= SILENT_RELAY_CONTACT_MILLIS,
         contactMillis,
-        SILENT_RELAY_CONTACT_MILLIS);
+        awaitsBackup ? REPLACEMENT_DELAY_MILLIS : SILENT_RELAY_CONTACT_MILLIS);
   }
 
   /** Changes the relay once it has been replaceable for {@code delayMillis}. */
@@ -233,7 +237,8 @@ public final class RelaySelector {
   private void updateBackup(int index, long nowMillis) {
     if (relayId == NONE
         || links.isOverdue(relayId)
-        || (backupIds[index] != NONE && isAvailable(backupIds[index]))) {
+        || (backupIds[index] != NONE
+            && (isAvailable(backupIds[index]) || !view.hasQuorumContact()))) {
       backupDueMillis[index] = nowMillis + REPLACEMENT_DELAY_MILLIS;
     } else if (isColdStart()) {
       backupDueMillis[index] = nowMillis + RANKING_SETTLING_MILLIS;
@@ -297,6 +302,14 @@ public final class RelaySelector {
     hasRelayLostStream = false;
     isLeavingRelay = false;
     replaceableSinceMillis = 0;
+  }
+
+  /** Returns to a relay that was cut off, and to the backups that have its mirrors. */
+  void restoreRelay(int postId, List<Integer> restoredIds) {
+    setRelay(postId);
+    ownOutageMillis = context.clock().getMonotonicMillis();
+    Arrays.setAll(backupIds, restoredIds::get);
+    Arrays.fill(backupDueMillis, ownOutageMillis + VIEW_RECOVERY_MILLIS);
   }
 
   private boolean hasDegradedWithRelay() {

@@ -5,9 +5,11 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.TimeBase;
@@ -39,6 +41,8 @@ final class Subscriber {
 
   /** That of the relay's stream, or of a fenced stream that the new relay is asked to continue. */
   private @Nullable BackupRequester backup;
+
+  private @Nullable RetainedStream retained;
 
   /** A replaced relay that has not been heard since, or {@link #NONE}. */
   private int silentRelayId = NONE;
@@ -108,6 +112,9 @@ final class Subscriber {
   }
 
   private void resumeStream(int peerId, HandshakeMessage.Started started) {
+    if (retained != null && retained.requester.isMirroredAt(peerId)) {
+      restoreRetainedStream(retained);
+    }
     BackupRequester requester = backup;
     InboundStream resumed =
         requester != null && requester.isMirroredAt(peerId)
@@ -127,15 +134,15 @@ final class Subscriber {
   }
 
   void onMirrorStatus(int peerId, HandshakeMessage.MirrorStatus status) {
-    if (backup != null) {
-      backup.onStatus(peerId, status);
-    }
+    getRequesters().forEach(requester -> requester.onStatus(peerId, status));
   }
 
   private void onMirrorLost(int peerId) {
-    if (backup != null) {
-      backup.onMirrorLost(peerId);
-    }
+    getRequesters().forEach(requester -> requester.onMirrorLost(peerId));
+  }
+
+  private Stream<BackupRequester> getRequesters() {
+    return Stream.of(backup, retained == null ? null : retained.requester).filter(Objects::nonNull);
   }
 
   private boolean isMirroredAt(int postId) {
@@ -163,6 +170,13 @@ final class Subscriber {
   }
 
   void runDueTasks(boolean subscribes, long nowMillis) {
+    if (retained != null && (!subscribes || retained.checkExpiry(nowMillis))) {
+      retained = null;
+    } else if (retained != null && retained.hasSourceReturned()) {
+      restoreRetainedStream(retained);
+    } else if (retained != null) {
+      retained.requester.runDueTasks(retained.requester.getNamedIds(), false);
+    }
     relaySelector.runDueTasks(nowMillis);
     sourceSelector.runDueTasks(nowMillis);
     discardSessionOfLostRelay();
@@ -177,7 +191,7 @@ final class Subscriber {
     followRelayChange();
     BitSet usedIds = new BitSet();
     for (int shard = 0; shard < sourceIds.length; shard++) {
-      sourceIds[shard] = hasSources ? selectSource(shard) : NONE;
+      sourceIds[shard] = hasSources ? selectSource(shard, nowMillis) : NONE;
       if (sourceIds[shard] != NONE && view.getRoster().isMember(sourceIds[shard])) {
         usedIds.set(sourceIds[shard]);
       }
@@ -209,9 +223,20 @@ final class Subscriber {
     }
   }
 
-  private int selectSource(int shard) {
+  private void restoreRetainedStream(RetainedStream restored) {
+    retained = null;
+    backup = restored.requester;
+    relaySelector.restoreRelay(restored.getSourceId(), backup.getNamedIds());
+    context.counters().incrementCounter("picture_streams_restored");
+  }
+
+  private int selectSource(int shard, long nowMillis) {
     InboundStream stream = streamsByPeer.get(sourceIds[shard]);
-    return relaySelector.isAwaitingRelay()
+    boolean isRetained =
+        retained != null
+            && retained.getSourceId() == sourceIds[shard]
+            && retained.keepsShard(shard, nowMillis);
+    return isRetained || relaySelector.isAwaitingRelay()
         ? sourceIds[shard]
         : sourceSelector.selectSource(
             shard,
@@ -227,14 +252,18 @@ final class Subscriber {
       return;
     }
     InboundStream stream = requester.getStream();
-    if (!isMirroredAt(relaySelector.getRelayId())) {
-      backup =
-          stream.sourceId == relaySelector.getRelayId() && stream.state == InboundStream.State.OPEN
-              ? requester
-              : null;
-    } else {
+    if (isMirroredAt(relaySelector.getRelayId())) {
       closeStream(stream);
       requester.fenceRelay(relaySelector.getRelayId());
+    } else if (stream.state != InboundStream.State.OPEN) {
+      backup = null;
+    } else if (stream.sourceId != relaySelector.getRelayId()) {
+      backup = null;
+      if (retained == null
+          && relaySelector.getRelayId() != NONE
+          && !links.isHeard(stream.sourceId)) {
+        retained = new RetainedStream(context, links, view, requester);
+      }
     }
   }
 
@@ -282,6 +311,7 @@ final class Subscriber {
 
   private void removeStream(InboundStream stream) {
     streamsByPeer.remove(stream.sourceId);
+    retained = retained != null && retained.getSourceId() == stream.sourceId ? null : retained;
     context.sourceMonitor().removeSource(stream.sourceId);
   }
 }
