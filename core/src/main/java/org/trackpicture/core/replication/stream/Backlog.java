@@ -42,13 +42,20 @@ final class Backlog {
   private static final long MIN_PASS_MILLIS = 1_400;
   private static final int MAX_PASSES_PER_AGE = 4;
 
-  // A full link drains the backlog of a fault slowly, so every later change would be late too. From
-  // the first age, routine changes beyond the second are therefore deferred: they get the capacity
-  // that the others leave at that age, unless their track's next change replaces them.
-  private static final long MAX_TIMELY_AGE_MILLIS = 2_500;
+  /** A stream that could not send for this long starts a catch-up. */
+  private static final long MIN_OUTAGE_MILLIS = 5_000;
+
+  /** A backup that continues a stream finds the changes of its outage within this time. */
+  private static final long SCAN_MILLIS = 300;
+
+  // A full link drains the changes that arrived during a catch-up slowly, so every later change
+  // would be late too. If the oldest has the first age, those beyond the second are deferred: they
+  // get the capacity that the others leave at that age, unless their track's next change replaces
+  // them. The backlog of a shorter interruption is swept in order; see journal/drain-order.md.
+  private static final long MAX_TIMELY_AGE_MILLIS = 4_000;
   private static final long MIN_DEFERRED_AGE_MILLIS = 1_400;
 
-  /** A link that has not been idle for this long may be overloaded, and defers nothing. */
+  /** After this time, the remaining deferred changes return to their sweeps. */
   private static final long MAX_DEFERRAL_MILLIS = 10_000;
 
   /** More waiting creations precede the sweep, whose states later changes would replace anyway. */
@@ -158,7 +165,13 @@ final class Backlog {
   /** The part of the narrow share that creations take, which no longer deadline would reduce. */
   private double narrowQueueShare;
 
-  private long idleMillis = AsOfTimes.NEVER_MILLIS;
+  /** When the link last had room for a frame. */
+  private long lastFrameMillis = AsOfTimes.NEVER_MILLIS;
+
+  /** The changes up to this time belong to an unfinished catch-up, or it is the maximum. */
+  private long catchUpMillis = Long.MAX_VALUE;
+
+  private long deferralEndMillis = Long.MIN_VALUE;
   private BitSet distantShards = new BitSet();
   private @Nullable ReplicaEntry[] entriesBySlot = {};
 
@@ -277,11 +290,13 @@ final class Backlog {
   /** {@code clusterOffsetMillis} is the cluster time minus the monotonic time. */
   Frame.Cursor getCursor(Group group, long clusterOffsetMillis) {
     return new Frame.Cursor(
-        group.index, group.sweep.getCursorSlot(), Math.max(0, idleMillis + clusterOffsetMillis));
+        group.index,
+        group.sweep.getCursorSlot(),
+        Math.max(0, lastFrameMillis + clusterOffsetMillis));
   }
 
   void setCursor(Frame.Cursor cursor, long clusterOffsetMillis) {
-    idleMillis = Math.max(idleMillis, cursor.idleMillis() - clusterOffsetMillis);
+    lastFrameMillis = Math.max(lastFrameMillis, cursor.sentMillis() - clusterOffsetMillis);
     groups[cursor.groupIndex()].sweep.setCursorSlot(cursor.slot());
   }
 
@@ -305,9 +320,9 @@ final class Backlog {
    */
   @Nullable Selection takeEntries(
       int budgetBytes, TextBudget textBudget, long minAgeMillis, long nowMillis) {
+    followCatchUp(nowMillis);
     Group group = selectGroup(minAgeMillis, nowMillis);
     if (group == null) {
-      idleMillis = nowMillis;
       return null;
     }
     if (group.getOldestQueuedMillis() < group.sweep.getOldestMillis()
@@ -341,15 +356,36 @@ final class Backlog {
     return new Selection(group, true, entries, holdMillis);
   }
 
-  /** Defers the overdue changes of {@code group}, and returns whether its next frame omits any. */
+  /** Makes the changes up to {@code endMillis} part of a catch-up. */
+  void extendCatchUp(long endMillis) {
+    catchUpMillis = endMillis;
+  }
+
+  /** Starts a catch-up after an outage, and defers the backlog that a long one leaves. */
+  private void followCatchUp(long nowMillis) {
+    if (lastFrameMillis < nowMillis - MIN_OUTAGE_MILLIS) {
+      extendCatchUp(nowMillis + SCAN_MILLIS);
+      deferralEndMillis = nowMillis;
+    }
+    lastFrameMillis = nowMillis;
+    if (catchUpMillis == Long.MAX_VALUE
+        || Math.min(nowMillis, getOldestMillis(priority -> !priority.isBulk())) <= catchUpMillis) {
+      return;
+    }
+    catchUpMillis = Long.MAX_VALUE;
+    for (Group group : groups) {
+      if ((group.priority == Priority.WIDE || group.priority == Priority.ROUTINE)
+          && group.sweep.getOldestMillis() < nowMillis - MAX_TIMELY_AGE_MILLIS) {
+        group.sweep.removeSlotsBefore(nowMillis - MIN_DEFERRED_AGE_MILLIS);
+        deferralEndMillis = nowMillis + MAX_DEFERRAL_MILLIS;
+      }
+    }
+  }
+
+  /** Returns whether the next frame of {@code group} omits its deferred changes. */
   private boolean omitsDeferredSlots(Group group, long nowMillis) {
-    if (group.priority != Priority.ROUTINE || idleMillis < nowMillis - MAX_DEFERRAL_MILLIS) {
-      return false;
-    }
-    if (group.sweep.getOldestMillis() < nowMillis - MAX_TIMELY_AGE_MILLIS) {
-      group.sweep.removeSlotsBefore(nowMillis - MIN_DEFERRED_AGE_MILLIS);
-    }
-    return group.hasDeferredSlots()
+    return nowMillis < deferralEndMillis
+        && group.hasDeferredSlots()
         && group.sweep.getOldestMillis() <= nowMillis - MIN_DEFERRED_AGE_MILLIS;
   }
 
@@ -386,7 +422,8 @@ final class Backlog {
       } else if (group.priority.isWatched()) {
         watchedShare += share;
         if (watchedShare < RESERVED_WATCHED_SHARE
-            && group.getAgeMillis(group.savedSlots, nowMillis)
+            && group.getAgeMillis(
+                    group.hasDeferredSlots() ? group.sweep : group.savedSlots, nowMillis)
                 >= getWatchedDeadlineMillis(watchedShare - narrowQueueShare)) {
           return group;
         }

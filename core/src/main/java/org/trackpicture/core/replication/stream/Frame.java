@@ -43,9 +43,9 @@ record Frame(Progress whole, Progress watched, long previewTime, byte[] encodedS
 
   /**
    * The slot at which the sweep of a {@link Backlog.Group} continues, and the cluster time at which
-   * the link was last idle. Only a mirror is told.
+   * its frame was sent. Only a mirror is told.
    */
-  record Cursor(int groupIndex, int slot, long idleMillis) {}
+  record Cursor(int groupIndex, int slot, long sentMillis) {}
 
   void decodeStates(TrackDecoder decoder, TrackDecoder.StateHandler handler) {
     if (encodedStates.length > 0) {

@@ -352,6 +352,7 @@ final class OutboundStream {
     isRecovering = !view.isEligible(getPeerId());
     if (isRecovering && subscriptions.values().stream().anyMatch(this::isStarting)) {
       confirmationEndMillis = nowMillis + CONFIRMATION_MILLIS;
+      unsent.extendCatchUp(confirmationEndMillis);
     }
     encoder.setMinimizesBits(view.hasRadioEnd(getPeerId()));
     if (view.getRoster().clusterVersion() >= ClusterVersions.V8) {

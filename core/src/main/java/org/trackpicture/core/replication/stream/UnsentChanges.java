@@ -93,6 +93,11 @@ final class UnsentChanges {
     backlog.setDistantShards(shards);
   }
 
+  /** See {@link Backlog#extendCatchUp}. */
+  void extendCatchUp(long endMillis) {
+    backlog.extendCatchUp(endMillis);
+  }
+
   /** Compares the changes since the last call with the {@code linkByteCount} of that time. */
   void updateLoad(long linkByteCount) {
     double sample = changeCount * sweepEstimate.getBytesPerState() / linkByteCount;

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.Attributes;
@@ -73,69 +76,122 @@ class BacklogHoldTest {
     assertThat(takeFrame()).hasSize(2);
   }
 
-  private void recordIdleLink(long ageMillis) {
+  /** Lets the link send its last frame {@code ageMillis} ago. */
+  private void recordFrame(long ageMillis) {
     backlog.isOverloaded = false;
     TextBudget textBudget = new TextBudget(new TrackEncoder(Precision.STANDARD), 1_000);
-    assertThat(backlog.takeEntries(1_000, textBudget, 0, NOW_MILLIS - ageMillis)).isNull();
+    backlog.takeEntries(1_000, textBudget, 0, NOW_MILLIS - ageMillis);
   }
 
-  @Test
-  void overdueChangeOfAFaultFollowsTheTimelyOnesAndStillCountsAsUnsent() {
-    recordIdleLink(5_000);
-    ReplicaEntry overdue = addChange(Priority.ROUTINE, 3_000);
-    ReplicaEntry timely = addChange(Priority.ROUTINE, 1_400);
+  /** Starts a catch-up after an outage, and sends its changes. */
+  private void finishCatchUp() {
+    recordFrame(40_000);
+    addChange(Priority.ROUTINE, 39_000);
+    recordFrame(4_900);
+  }
+
+  private void keepLinkIdle() {
+    for (long ageMillis = 12_000; ageMillis >= 4_900; ageMillis -= 100) {
+      recordFrame(ageMillis);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WIDE", "ROUTINE"})
+  void backlogOfACatchUpFollowsTheTimelyChangesAndStillCountsAsUnsent(Priority priority) {
+    finishCatchUp();
+    ReplicaEntry overdue = addChange(priority, 4_500);
+    ReplicaEntry timely = addChange(priority, 1_400);
 
     assertThat(takeFrame()).containsExactly(timely);
-    assertThat(backlog.getOldestMillis(priority -> true)).isEqualTo(NOW_MILLIS - 3_000);
-    assertThat(backlog.containsEntry(overdue, 0)).isTrue();
+    assertThat(backlog.getOldestMillis(unused -> true)).isEqualTo(NOW_MILLIS - 4_500);
+    assertThat(backlog.containsEntry(overdue, overdue.index)).isTrue();
     assertThat(takeFrame()).containsExactly(overdue);
   }
 
   @Test
   void nextChangeOfADeferredTrackIsTimely() {
-    recordIdleLink(5_000);
-    ReplicaEntry overdue = addChange(Priority.ROUTINE, 3_000);
-    addChange(Priority.ROUTINE, 3_000);
+    finishCatchUp();
+    ReplicaEntry overdue = addChange(Priority.ROUTINE, 4_500);
+    addChange(Priority.ROUTINE, 4_500);
     addChange(Priority.ROUTINE, 1_400);
     takeFrame();
 
-    backlog.addEntry(overdue, 0, Priority.ROUTINE, NOW_MILLIS - 1_400);
+    backlog.addEntry(overdue, overdue.index, Priority.ROUTINE, NOW_MILLIS - 1_400);
 
     assertThat(takeFrame()).containsExactly(overdue);
   }
 
   @Test
-  void backupDefersIfTheLostRelayKeptUp() {
-    Backlog relayBacklog = new Backlog();
-    TextBudget textBudget = new TextBudget(new TrackEncoder(Precision.STANDARD), 1_000);
-    relayBacklog.takeEntries(1_000, textBudget, 0, 500);
-    relayBacklog.addEntry(addChange(Priority.ROUTINE, 3_000), 0, Priority.ROUTINE, 500);
-    Backlog.Group group = relayBacklog.takeEntries(1_000, textBudget, 0, 600).group();
-    ReplicaEntry timely = addChange(Priority.ROUTINE, 1_400);
+  void changesOfTheOutageItselfAreNotDeferred() {
+    recordFrame(40_000);
+    addChange(Priority.ROUTINE, 39_000);
+    addChange(Priority.ROUTINE, 1_400);
 
-    // The relay was idle 5 s before the backup's present time.
-    long clusterMillis = 1_800_000_000_000L;
-    backlog.setCursor(
-        relayBacklog.getCursor(group, clusterMillis - 5_500), clusterMillis - NOW_MILLIS);
+    assertThat(takeFrame()).hasSize(2);
+  }
+
+  @Test
+  void backlogOfAShortInterruptionIsNotDeferred() {
+    keepLinkIdle();
+    addChange(Priority.ROUTINE, 4_500);
+    addChange(Priority.ROUTINE, 1_400);
+
+    assertThat(takeFrame()).hasSize(2);
+  }
+
+  @Test
+  void startOfASubscriberIsACatchUp() {
+    keepLinkIdle();
+    backlog.extendCatchUp(NOW_MILLIS - 4_800);
+    addChange(Priority.ROUTINE, 4_500);
+    ReplicaEntry timely = addChange(Priority.ROUTINE, 1_400);
 
     assertThat(takeFrame()).containsExactly(timely);
   }
 
+  @ParameterizedTest
+  @CsvSource({"6000, 2", "30000, 1"})
+  void backupCatchesUpOnlyIfTheRelaySentNothingForLong(long silenceMillis, int expectedCount) {
+    Backlog relayBacklog = new Backlog();
+    TextBudget textBudget = new TextBudget(new TrackEncoder(Precision.STANDARD), 1_000);
+    relayBacklog.addEntry(addChange(Priority.ROUTINE, 4_900), 0, Priority.ROUTINE, 500);
+    Backlog.Group group = relayBacklog.takeEntries(1_000, textBudget, 0, 600).group();
+
+    // The relay sent that frame silenceMillis before the backup's present time.
+    long clusterMillis = 1_800_000_000_000L;
+    backlog.setCursor(
+        relayBacklog.getCursor(group, clusterMillis - silenceMillis - 600),
+        clusterMillis - NOW_MILLIS);
+    recordFrame(4_900);
+    addChange(Priority.ROUTINE, 4_500);
+    addChange(Priority.ROUTINE, 1_400);
+
+    assertThat(takeFrame()).hasSize(expectedCount);
+  }
+
   @Test
-  void watchedChangeIsNeverDeferred() {
-    recordIdleLink(5_000);
-    addChange(Priority.WIDE, 3_000);
-    addChange(Priority.WIDE, 1_400);
+  void narrowChangeIsNeverDeferred() {
+    finishCatchUp();
+    addChange(Priority.NARROW, 4_500);
+    addChange(Priority.NARROW, 1_400);
 
     assertThat(takeFrame()).hasSize(2);
   }
 
   @Test
-  void linkThatStaysBusyDefersNothing() {
-    recordIdleLink(11_000);
-    addChange(Priority.ROUTINE, 3_000);
-    addChange(Priority.ROUTINE, 1_400);
+  void deferredChangeReturnsToTheSweepOfALinkThatStaysBusy() {
+    finishCatchUp();
+    ReplicaEntry overdue = addChange(Priority.ROUTINE, 4_500);
+    for (long elapsedMillis = 0; elapsedMillis < 10_000; elapsedMillis += 1_000) {
+      addChange(Priority.ROUTINE, 1_400 - elapsedMillis);
+      recordFrame(-elapsedMillis);
+    }
+    addChange(Priority.ROUTINE, 1_400 - 10_000);
+    assertThat(backlog.containsEntry(overdue, overdue.index)).isTrue();
 
-    assertThat(takeFrame()).hasSize(2);
+    recordFrame(-10_000);
+
+    assertThat(backlog.containsEntry(overdue, overdue.index)).isFalse();
   }
 }
