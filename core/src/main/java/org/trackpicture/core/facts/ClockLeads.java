@@ -1,4 +1,5 @@
 package org.trackpicture.core.facts;
+import org.trackpicture.core.track.Receipt;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -8,7 +9,7 @@ import org.trackpicture.core.track.Request;
 
 /**
  * Measures by how much each source has dated its reports after their arrival. A report that is
- * dated later than that after a drop cannot have been shown to the drop's operator. Only the owner
+ * dated later than that after a drop cannot have been shown to the drop's operator. A source's smallest delay also bounds how slow its clock is, and so when it has made a withdrawal. Only the owner
  * keeps this, in memory.
  */
 final class ClockLeads {
@@ -17,7 +18,17 @@ final class ClockLeads {
 
   private static final int MAX_SOURCE_COUNT = 1_000;
 
+  /** A clock can step back, so a measured delay is replaced after this time, and ends after two. */
+  private static final long DELAY_WINDOW_MILLIS = 60_000;
+
+  /** The smallest time from a report's stated time to its arrival. */
+  private static final class Delay {
+    private long minMillis;
+    private long measuredAtMillis;
+  }
+
   private final Precision precision;
+  private final Map<String, Delay> delaysBySource = new HashMap<>();
 
   /** Holds only the sources that have had a lead. */
   private final Map<String, Long> leadMillisBySource = new HashMap<>();
@@ -30,7 +41,13 @@ final class ClockLeads {
 
   void addRequest(Request request, long nowMillis) {
     measuredSinceMillis = Math.min(measuredSinceMillis, nowMillis);
-    if (request instanceof Request.Report report && report.getTimeMillis(precision) > nowMillis) {
+    if (!(request instanceof Request.Report report)) {
+      return;
+    }
+    if (!report.quality().isUndated()) {
+      addDelay(report.source(), nowMillis - report.getTimeMillis(precision), nowMillis);
+    }
+    if (report.getTimeMillis(precision) > nowMillis) {
       if (leadMillisBySource.size() >= MAX_SOURCE_COUNT) {
         leadMillisBySource.clear();
         measuredSinceMillis = nowMillis;
@@ -40,6 +57,35 @@ final class ClockLeads {
           report.getTimeMillis(precision) - nowMillis,
           Math::max);
     }
+  }
+
+  private void addDelay(String source, long delayMillis, long nowMillis) {
+    Delay delay = delaysBySource.get(source);
+    if (delay == null) {
+      if (!Scope.getAliasId(source).isEmpty()) {
+        return;
+      }
+      if (delaysBySource.size() >= MAX_SOURCE_COUNT) {
+        delaysBySource.clear();
+      }
+      delay = delaysBySource.computeIfAbsent(source, unused -> new Delay());
+    }
+    if (delayMillis <= delay.minMillis || nowMillis - delay.measuredAtMillis > DELAY_WINDOW_MILLIS) {
+      delay.minMillis = delayMillis;
+      delay.measuredAtMillis = nowMillis;
+    }
+  }
+
+  /** Returns the latest cluster time at which {@code withdrawal} can have been made. */
+  long getMaxDecidedMillis(Request.Withdrawal withdrawal) {
+    long receivedMillis = withdrawal.receipt().timeMillis();
+    Delay delay = delaysBySource.get(Scope.getSourceName(withdrawal.source()));
+    // A CoT sender can relay devices with different clocks.
+    return delay == null
+            || withdrawal.receipt().channel() == Receipt.Channel.COT
+            || receivedMillis - delay.measuredAtMillis > 2 * DELAY_WINDOW_MILLIS
+        ? receivedMillis
+        : Math.min(receivedMillis, withdrawal.timeMillis() + delay.minMillis);
   }
 
   /**

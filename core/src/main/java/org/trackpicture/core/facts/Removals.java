@@ -75,7 +75,7 @@ record Removals(ClusterSettings settings, ClockLeads clockLeads) {
     long reportMillis = covered.getLastReportMillis();
     long maxDecidedMillis =
         request instanceof Request.Withdrawal withdrawal
-            ? Math.max(timeMillis, withdrawal.receipt().timeMillis())
+            ? Math.max(timeMillis, clockLeads.getMaxDecidedMillis(withdrawal))
             : timeMillis + ((Request.Drop) request).uncertaintyMillis();
     if (covered.sources().stream()
         .anyMatch(reporter -> clockLeads.isReportedAfter(reporter, maxDecidedMillis))) {

@@ -69,9 +69,27 @@ class AlertEndingsTest extends SequencedTrack {
     assertThat(getState().dropped()).isEqualTo(isClockAhead);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void withdrawalCoversALaterReportOnlyIfItsSendersClockIsSlow(int slowSeconds) {
+    setClusterTime(0);
+    submitRequest(createReport(0));
+    setClusterTime(5);
+    submitRequest(createReport(5 - slowSeconds).moveTo("b", "other"));
+    setClusterTime(13);
+    submitRequest(createReport(13));
+    setClusterTime(14);
+
+    submitRequest(
+        new Receipt(Receipt.Channel.API, toMillis(14))
+            .stampRequest(createWithdrawal(10, "other", false)));
+
+    assertThat(getAttributes().isWithdrawn()).isEqualTo(slowSeconds > 0);
+  }
+
   @Test
   @ExpectedFailure(bug = "removal-covers-later-report", message = "is withdrawn")
-  void delayedWithdrawalLeavesALaterReport() {
+  void delayedWithdrawalOfAnUnknownClockLeavesALaterReport() {
     setClusterTime(0);
     submitRequest(createReport(0));
     setClusterTime(13);
