@@ -16,3 +16,5 @@ the earlier object's claims only if the request does revive the track, and the r
 **Tests.** `AlertCopiesTest.lateAlertRevivesADroppedTrackAtItsLatestPosition` and `lateAlertRevivesAnExpiredTrackWithItsLatestLabel`.
 `manualEntryBeforeADropIsSupersededAtAnExpiredAlert` changed its expected result: the superseded entry now makes no version of the tombstone. The
 invariant `OnlyAcceptedRequestsApplied` accepts a superseded report's position, as it did its label, but only if the version that superseded it was not live.
+
+**Later.** Keeping the position [made the result `superseded` false](bug-superseded-position-is-shown.md), and was undone. The claims are still kept.

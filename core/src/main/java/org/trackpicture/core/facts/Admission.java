@@ -158,8 +158,8 @@ final class Admission {
       isReturn = held.dropped() && isReturn(held, heldFacts, stated.joinFacts(ending));
       if (isReturn || !held.dropped()) {
         stated = stated.joinFacts(ending);
-      } else if (!ending.amendments().isEmpty()) {
-        // The position is not one of the dropped object.
+      } else {
+        // The request is superseded, so no later alert may show its position.
         stated = stated.withPosition(null);
       }
     }

@@ -253,35 +253,22 @@ class AlertCopiesTest extends SequencedTrack {
     assertThat(getAttributes().alerts()).isEmpty();
   }
 
-  @Test
-  void lateAlertRevivesADroppedTrackAtItsLatestPosition() {
-    submitRequest(createReport(1));
+  @ParameterizedTest
+  @ValueSource(ints = {10, 25})
+  void lateAlertRevivesADroppedTrackAtItsLatestSavedPosition(int alertSeconds) {
+    Request.Report saved = createReport(20);
+    submitRequest(saved);
     submitRequest(new Request.Drop(ID, 1, createOrigin(40), 0, Set.of()));
-    Request.Report latest = createReport(30);
-    assertThat(submitRequest(latest)).isInstanceOf(Result.Superseded.class);
+    assertThat(submitRequest(createReport(30))).isInstanceOf(Result.Superseded.class);
     takeOverAtStandby();
-    submitRequest(createReport(20));
     replaceOwner();
+    Request.Report alert = createAlert(alertSeconds, SENSOR);
 
-    assertUncertain(submitEvent(createAlert(10, SENSOR)));
+    assertUncertain(submitEvent(alert));
 
     assertThat(getState().observation())
         .as("position after the revival")
-        .isEqualTo(latest.observation());
-  }
-
-  @Test
-  @ExpectedFailure(bug = "superseded-position-is-shown", message = "result of the shown report")
-  void reportWhosePositionALateAlertShowsWasNotSuperseded() {
-    submitRequest(createReport(1));
-    submitRequest(new Request.Drop(ID, 1, createOrigin(40), 0, Set.of()));
-    Request.Report latest = createReport(30);
-    Result result = submitRequest(latest);
-
-    submitEvent(createAlert(10, SENSOR));
-
-    assertThat(getState().observation()).isEqualTo(latest.observation());
-    assertThat(result).as("result of the shown report").isNotInstanceOf(Result.Superseded.class);
+        .isEqualTo((alertSeconds > 20 ? alert : saved).observation());
   }
 
   @Test

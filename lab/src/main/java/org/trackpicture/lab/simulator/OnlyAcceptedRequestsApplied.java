@@ -31,8 +31,6 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
   private final Map<String, Object> observationsByReportedLabel = new HashMap<>();
   private final Set<Effect> shownEffects = new HashSet<>();
   private final Set<Effect> shownClaims = new HashSet<>();
-  private final Set<Effect> liveVersions = new HashSet<>();
-  private final Map<Effect, Set<Long>> supersedingVersions = new HashMap<>();
   private final Map<Request, Long> savedVersionsByOperation = new HashMap<>();
 
   OnlyAcceptedRequestsApplied(SavedHistory history) {
@@ -56,13 +54,10 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
                     || submission.request instanceof Request.Decision));
     if (submission.result instanceof Result.Superseded superseded) {
       supersededResults.put(effect, superseded);
-      supersedingVersions
-          .computeIfAbsent(effect, unused -> new HashSet<>())
-          .add(superseded.version());
     }
     if (isDeclaredUnapplied
         && unrefusedCounts.merge(effect, -1, Integer::sum) == 0
-        && ((shownEffects.contains(effect) && !isHeldByTombstone(effect))
+        && (shownEffects.contains(effect)
             || (shownClaims.contains(effect) && !supersededResults.containsKey(effect)))) {
       throw createViolation(submission + " was declared unapplied after it was shown");
     }
@@ -89,10 +84,7 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
     }
     if (history.getAgeMillis(track.observation().time()) < -MAX_FUTURE_MILLIS)
       throw createViolation(process + " shows " + track + ", which is dated in the future");
-    liveVersions.add(new Effect(track.id(), track.version()));
-    Observation observation = getReportedObservation(track);
-    if (!isHeldByTombstone(new Effect(track.id(), observation)))
-      requireSubmitted(process, track, observation);
+    requireSubmitted(process, track, getReportedObservation(track));
     String label = track.attributes().label();
     // A superseded claim is saved too, and an alert that revives its track can show it.
     Effect claim = new Effect(track.id(), observationsByReportedLabel.getOrDefault(label, label));
@@ -125,13 +117,6 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
         .filter(other -> hasTimeOfAlert && other.withTime(shown.time()).equals(shown))
         .findAny()
         .orElse(shown);
-  }
-
-  /** A tombstone keeps the position of a report that it supersedes, for the track's return. */
-  private boolean isHeldByTombstone(Effect effect) {
-    return effect.value() instanceof Observation
-        && supersedingVersions.getOrDefault(effect, Set.of()).stream()
-            .anyMatch(version -> !liveVersions.contains(new Effect(effect.trackId(), version)));
   }
 
   private void requireSubmitted(SimulatedProcess process, TrackState track, Object value) {
