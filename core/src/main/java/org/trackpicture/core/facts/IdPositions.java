@@ -185,10 +185,18 @@ final class IdPositions {
             .flatMap(
                 merge ->
                     Stream.concat(
-                        Stream.ofNullable(merge.isActive() ? merge.primaryPosition() : null),
-                        Stream.ofNullable(merge.holdsFacts() ? merge.aliasPosition() : null)));
-    return Stream.concat(Stream.ofNullable(facts.position()), stored)
-        .filter(position -> idFilter.test(getTrackId(facts, position)))
+                        Stream.ofNullable(
+                            merge.isActive() && idFilter.test(merge.primaryId())
+                                ? merge.primaryPosition()
+                                : null),
+                        Stream.ofNullable(
+                            merge.holdsFacts() && idFilter.test(merge.aliasId())
+                                ? merge.aliasPosition()
+                                : null)));
+    return Stream.concat(
+            Stream.ofNullable(facts.position())
+                .filter(position -> idFilter.test(getTrackId(facts, position))),
+            stored)
         .max(Position.TIME_ORDER)
         .orElse(null);
   }

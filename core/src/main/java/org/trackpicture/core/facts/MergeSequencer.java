@@ -1,4 +1,5 @@
 package org.trackpicture.core.facts;
+import java.util.List;
 
 import java.util.Objects;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -130,9 +131,12 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
 
     // The id of the position from before the merge can have left the primary meanwhile.
     String positionId = Scope.getAliasId(Objects.requireNonNull(joined.position()).source());
-    return isOfObject && !MergedFacts.isMerged(joined, positionId)
-        ? joined.withPosition(returned)
-        : joined;
+    if (MergedFacts.isMerged(joined, positionId) || !MergedFacts.isMerged(heldFacts, positionId)) {
+      return joined;
+    }
+    List<String> keptIds = MergeTree.getIds(joined);
+    Position own = isOfObject ? returned : IdPositions.findLatest(heldFacts, keptIds::contains);
+    return own == null ? joined : joined.withPosition(own);
   }
 
   /**
@@ -185,6 +189,11 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
                 movesTrack && position != null
                     ? position.withMinTime(held.observation().time())
                     : null);
+    // The track can have kept a position of this id's earlier object as its own.
+    Position own = IdPositions.findLatest(facts, String::isEmpty);
+    if (merge.isActive() && merge.primaryId().isEmpty() && own != null && !Scope.getAliasId(own.source()).isEmpty()) {
+      added = added.joinMerge(merge.withPositions(own, null));
+    }
     return IdPositions.storePosition(facts.joinFacts(added), position);
   }
 

@@ -217,7 +217,9 @@ public final class ConsolePicture {
     long observedAtMillis = (long) input.getDouble(offset);
     int latitude = input.getInt(offset + 8);
     int longitude = input.getInt(offset + 12);
-    if (observedAtMillis < entry.observedAtMillis) {
+    // Only the whole history shows whether a separation explains it.
+    if (observedAtMillis < entry.observedAtMillis
+        && (entry.historyIndex < 0 || recorder.run.objectCount() == 0)) {
       addViolation(
           ViolationKind.OBSERVATION_WENT_BACK,
           entry,

@@ -74,6 +74,13 @@ final class Merges {
     return ids.stream().skip(1).flatMap(id -> Stream.ofNullable(tracksById.get(id)));
   }
 
+  /** Returns each primary that a result has named for {@code aliasId} until {@code millis}. */
+  Stream<String> listPrimaryIds(String aliasId, int millis) {
+    return mergesByAlias.getOrDefault(aliasId, List.of()).stream()
+        .filter(merge -> merge.atMillis() <= millis)
+        .map(Event.MergeSeen::primaryId);
+  }
+
   /**
    * Returns the last primary that a result named until {@code millis}, the first later one, or
    * {@code aliasId}.

@@ -36,9 +36,13 @@ final class TrackChecker {
   /** A merge begins, is listed by its primary, and is completed. */
   private static final int MERGE_VERSION_COUNT = 3;
 
+  /** A separation begins and is completed, and another merge can follow it. */
+  private static final int SEPARATION_VERSION_COUNT = 2;
+
   private final CheckContext context;
   private final TrackHistory track;
   private final RoundingRule rounding;
+  private final Separations separations;
   private final NavigableMap<Long, SavedUpdate> updatesByVersion = new TreeMap<>();
   private int unchangedVersionCount;
 
@@ -46,6 +50,7 @@ final class TrackChecker {
     this.context = context;
     this.track = track;
     rounding = new RoundingRule(context.getRun().lab().precision());
+    separations = new Separations(context, track, rounding);
   }
 
   /** Returns the track's saved updates in order of version. */
@@ -162,7 +167,9 @@ final class TrackChecker {
         Generations.getGeneration(previous.version())
             == Generations.getGeneration(update.version());
     if (update.getObservedMillis() < previous.getObservedMillis()) {
-      addViolation(update.savedMillis(), ViolationKind.OBSERVATION_WENT_BACK, detail);
+      if (!separations.explainsFall(updatesByVersion.headMap(update.version()).values(), update)) {
+        addViolation(update.savedMillis(), ViolationKind.OBSERVATION_WENT_BACK, detail);
+      }
     } else if (update.getObservedMillis() == previous.getObservedMillis()
         && sameGeneration
         && !changesAttributes(previous, update)
@@ -176,9 +183,13 @@ final class TrackChecker {
 
   /** The steps of a merge change nothing that the recorded stream shows. */
   private boolean canBeMerge(SavedUpdate update) {
-    return update.submission() == null
-        && ++unchangedVersionCount
-            <= MERGE_VERSION_COUNT * context.merges().listPossibleAliases(track.id()).count();
+    if (update.submission() != null) {
+      return false;
+    }
+    long maxCount = MERGE_VERSION_COUNT * context.merges().listPossibleAliases(track.id()).count();
+    return ++unchangedVersionCount <= maxCount
+        || unchangedVersionCount
+            <= maxCount + (SEPARATION_VERSION_COUNT + MERGE_VERSION_COUNT) * separations.countReturns();
   }
 
   private static boolean changesAttributes(SavedUpdate previous, SavedUpdate update) {
@@ -225,6 +236,7 @@ final class TrackChecker {
             () -> describeUpdate(shown));
       } else if (!candidates.isEmpty()
           && UNAPPLIED_OUTCOMES.containsAll(outcomes)
+          && !(outcomes.contains(Outcome.SUPERSEDED) && followsSeparation(shown))
           // An agent that crashed can have sent the copy that was saved.
           && (context.history().isComplete() || !outcomes.contains(Outcome.SUPERSEDED))) {
         addViolation(
@@ -235,6 +247,20 @@ final class TrackChecker {
             () -> describeUpdate(candidates.get(0)) + " and " + describeUpdate(shown));
       }
     }
+  }
+
+  /** A separated id shows its latest report, even if that had not moved the merged track. */
+  private boolean followsSeparation(ShownUpdate shown) {
+    for (SavedUpdate update : updatesByVersion.headMap(shown.version(), true).descendingMap().values()) {
+      if (update.isDrop()) {
+        return context.merges().canBeAlias(track.id());
+      }
+      if (update.hasKnownPosition() && update.getObservedMillis() != shown.observedMillis()) {
+        return separations.explainsFall(List.of(update), updatesByVersion.get(shown.version()))
+            && update.getObservedMillis() > shown.observedMillis();
+      }
+    }
+    return false;
   }
 
   private void checkResult(Submission result) {

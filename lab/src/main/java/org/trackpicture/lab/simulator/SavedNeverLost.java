@@ -1,16 +1,14 @@
 package org.trackpicture.lab.simulator;
+import java.util.function.Consumer;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
-import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -18,7 +16,7 @@ import org.trackpicture.core.track.TrackState;
 
 /**
  * Promises 1 and 3: over all posts and results, a higher version of a track never has an earlier
- * observation, except at the end of a merge, or a lower epoch. {@link Convergence} checks that the
+ * observation, unless the id of that observation has left the track, or a lower epoch. {@link Convergence} checks that the
  * newest version remains.
  */
 final class SavedNeverLost implements Invariant {
@@ -31,7 +29,7 @@ final class SavedNeverLost implements Invariant {
    */
   private final Set<VersionKey> inexactVersions = new HashSet<>();
 
-  private final Map<VersionKey, List<MergeState>> mergesByVersion = new HashMap<>();
+  private final Map<VersionKey, TrackMembers> membersByVersion = new HashMap<>();
 
   SavedNeverLost(SavedHistory history) {
     this.history = history;
@@ -54,8 +52,8 @@ final class SavedNeverLost implements Invariant {
         && track.version()
             == Generations.moveToGeneration(0, Generations.getGeneration(track.version()))) return;
     if (!track.attributes().getMerges().isEmpty())
-      mergesByVersion.put(
-          new VersionKey(track.id(), track.version()), track.attributes().getMerges());
+      membersByVersion.computeIfAbsent(
+          new VersionKey(track.id(), track.version()), key -> TrackMembers.fromVersion(track));
     addEntry(
         track.id(),
         new SavedHistory.Entry(
@@ -107,13 +105,17 @@ final class SavedNeverLost implements Invariant {
       throw createViolation(trackId + " was saved as " + known + " and as " + saved);
   }
 
-  private Optional<SavedHistory.Entry> findExactEntry(
-      String trackId, Map<Long, SavedHistory.Entry> entries) {
+  /**
+   * Compares the nearest exact entry, or every one if the time can fall. A separation thus returns
+   * a track to no earlier position than its remaining ids have had.
+   */
+  private void compareEntries(
+      String trackId, Map<Long, SavedHistory.Entry> entries, Consumer<SavedHistory.Entry> compare) {
     for (SavedHistory.Entry entry : entries.values()) {
-      if (!inexactVersions.contains(new VersionKey(trackId, entry.version())))
-        return Optional.of(entry);
+      if (inexactVersions.contains(new VersionKey(trackId, entry.version()))) continue;
+      compare.accept(entry);
+      if (!history.mergeableIds.contains(trackId)) return;
     }
-    return Optional.empty();
   }
 
   private static boolean canDrop(Request request) {
@@ -137,22 +139,26 @@ final class SavedNeverLost implements Invariant {
         throw createViolation(trackId + " was saved as " + known + " and as " + entry);
       return;
     }
-    findExactEntry(trackId, entries.headMap(entry.version(), false).descendingMap())
-        .ifPresent(lower -> requireOrder(trackId, lower, entry));
-    findExactEntry(trackId, entries.tailMap(entry.version(), false))
-        .ifPresent(higher -> requireOrder(trackId, entry, higher));
+    compareEntries(
+        trackId,
+        entries.headMap(entry.version(), false).descendingMap(),
+        lower -> requireOrder(trackId, lower, entry));
+    compareEntries(
+        trackId,
+        entries.tailMap(entry.version(), false),
+        higher -> requireOrder(trackId, entry, higher));
   }
 
-  private List<MergeState> getMerges(String trackId, SavedHistory.Entry entry) {
-    return mergesByVersion.getOrDefault(new VersionKey(trackId, entry.version()), List.of());
+  private TrackMembers getMembers(String trackId, SavedHistory.Entry entry) {
+    return membersByVersion.getOrDefault(
+        new VersionKey(trackId, entry.version()), TrackMembers.UNMERGED);
   }
 
   private void requireOrder(String trackId, SavedHistory.Entry earlier, SavedHistory.Entry later) {
     if (!later.dropped()
         && history.isProtected(trackId, earlier.version())
         && ((later.time() < earlier.time()
-                && !MonotonicPicture.canEndMerge(
-                    getMerges(trackId, earlier), getMerges(trackId, later)))
+                && !getMembers(trackId, earlier).hasPositionLeft(getMembers(trackId, later)))
             || later.epoch() < earlier.epoch())) {
       throw createViolation(trackId + " was saved as " + earlier + " and then as " + later);
     }

@@ -1,4 +1,5 @@
 package org.trackpicture.lab.simulator;
+import java.util.stream.Collectors;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,39 +13,49 @@ import org.trackpicture.core.track.TrackState;
  * The ids that one version of a track consists of. The track's own id is the empty one.
  *
  * @param pathsById the active merges that lead from each id to the track
- * @param positionId the id whose position the version shows
+ * @param links the merges of its present and former aliases
+ * @param positionId the id whose position the version shows, which can be a former alias
  */
-record TrackMembers(Map<String, Set<Link>> pathsById, String positionId) {
-  static final TrackMembers UNMERGED = new TrackMembers(Map.of("", Set.of()), "");
+record TrackMembers(Map<String, Set<Link>> pathsById, Set<Link> links, String positionId) {
+  static final TrackMembers UNMERGED = new TrackMembers(Map.of("", Set.of()), Set.of(), "");
 
-  record Link(String aliasId, long startedAtMillis) {}
+  record Link(String aliasId, long startedAtMillis, boolean isActive) {}
 
   static TrackMembers fromVersion(TrackState track) {
     if (track.attributes().getMerges().isEmpty()) return UNMERGED;
     Map<String, Set<Link>> pathsById = new HashMap<>(UNMERGED.pathsById);
+    Set<Link> links = new HashSet<>();
     // Merges are sorted by their alias, which is greater than its primary.
     for (MergeState merge : track.attributes().getMerges()) {
-      if (merge.isActive()
-          && !merge.aliasId().isEmpty()
-          && pathsById.containsKey(merge.primaryId())) {
-        Set<Link> path = new HashSet<>(pathsById.get(merge.primaryId()));
-        path.add(new Link(merge.aliasId(), merge.startedAtMillis()));
-        pathsById.put(merge.aliasId(), path);
+      if (merge.aliasId().isEmpty()) continue;
+      Link link = new Link(merge.aliasId(), merge.startedAtMillis(), merge.isActive());
+      links.add(link);
+      if (merge.isActive() && pathsById.containsKey(merge.primaryId())) {
+        // An outdated copy can give an alias a second primary.
+        Set<Link> path = pathsById.computeIfAbsent(merge.aliasId(), id -> new HashSet<>());
+        path.addAll(pathsById.get(merge.primaryId()));
+        path.add(link);
       }
     }
-    String sourceId = Scope.getAliasId(track.attributes().source());
-    return new TrackMembers(pathsById, pathsById.containsKey(sourceId) ? sourceId : "");
+    return new TrackMembers(pathsById, links, Scope.getAliasId(track.attributes().source()));
   }
 
   /** Returns whether {@code trackId} has belonged to the track until the {@code later} version. */
   boolean isKeptIn(String trackId, TrackMembers later) {
     return pathsById.containsKey(trackId)
-        && pathsById.get(trackId).equals(later.pathsById.get(trackId));
+        && pathsById.get(trackId).equals(later.pathsById.get(trackId))
+        && pathsById.get(trackId).stream()
+            .allMatch(link -> listLinks(link.aliasId()).equals(later.listLinks(link.aliasId())));
+  }
+
+  private Set<Link> listLinks(String aliasId) {
+    return links.stream().filter(link -> link.aliasId().equals(aliasId)).collect(Collectors.toSet());
   }
 
   /** Returns whether the {@code later} version can have an earlier position than this one. */
   boolean hasPositionLeft(TrackMembers later) {
-    return !isKeptIn(positionId, later);
+    return !isKeptIn(positionId, later)
+        && !(pathsById.equals(later.pathsById) && links.equals(later.links));
   }
 
   /** Returns since when {@code trackId} is merged into {@code rootId}, or the maximum. */

@@ -232,6 +232,35 @@ class HistoryCheckerTest {
     assertViolations(ViolationKind.OBSERVATION_WENT_BACK);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, 1000, 0",
+    // The alias is still merged.
+    "false, 1000, 1",
+    // The track has shown a later position of its own id.
+    "true, 500, 1"
+  })
+  void acceptsEarlierObservationOnlyAtASeparation(
+      boolean aliasReturns, int ownMillis, int expectedCount, @TempDir Path directory)
+      throws IOException {
+    history = new HistoryFixture(directory, 1);
+    history.writer.addEvent(new Event.MergeSeen(3000, "twin", "track"));
+    history.saveAndShow(new Update(1, 500));
+    history.saveAndShow(new Update(2, 1000));
+    history.saveAndShow(new Update(1, 2000).withTrack("twin"));
+    history.showEverywhere(new Update(3, 2000), 3000);
+    for (HistoryFixture.Console console : List.of(history.ospreyConsole, history.merlinConsole)) {
+      console.showDrop(new Update(2, 0).withTrack("twin"), 3000);
+      if (aliasReturns) console.showUpdate(new Update(3, 2000).withTrack("twin"), 0, false, 4000);
+    }
+
+    history.showEverywhere(new Update(4, ownMillis), 4000);
+
+    assertViolations(
+        Collections.nCopies(expectedCount, ViolationKind.OBSERVATION_WENT_BACK)
+            .toArray(ViolationKind[]::new));
+  }
+
   @Test
   void detectsVersionShownTwice() throws IOException {
     history.merlinConsole.showUpdate(FIRST, 1800);
