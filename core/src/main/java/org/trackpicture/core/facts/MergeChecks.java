@@ -1,4 +1,6 @@
 package org.trackpicture.core.facts;
+import org.trackpicture.core.track.TrackState;
+import java.util.function.Function;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -96,6 +98,18 @@ public final class MergeChecks {
       TrackFacts primary, TrackFacts alias, ClusterSettings settings) {
     String address = TrackView.computeView(primary, settings).values().icaoAddress();
     return getClaims(alias, Field.ICAO_ADDRESS).anyMatch(value -> value.equals(address));
+  }
+
+  /** Returns whether the id of {@code source} and that of the track's position claim one address. */
+  static boolean haveOneAddress(TrackState held, String source) {
+    TrackFacts facts = held.attributes().facts().explicitFacts();
+    Function<String, Stream<Object>> getAddresses =
+        name ->
+            getClaims(
+                MergedFacts.selectFacts(facts, Scope.getAliasId(name)::equals), Field.ICAO_ADDRESS);
+    return getAddresses
+        .apply(source)
+        .anyMatch(address -> getAddresses.apply(held.attributes().source()).anyMatch(address::equals));
   }
 
   private static Stream<Object> getClaims(TrackFacts facts, Field field) {

@@ -23,9 +23,6 @@ final class ReportingSources {
   /** A source is overdue after this many of its intervals, when it has missed one report. */
   private static final double OVERDUE_INTERVAL_COUNT = 1.5;
 
-  /** Two sensors disagree by less than this, so a longer step is motion. */
-  private static final double MAX_BIAS_METRES = 2_000;
-
   /** A radar that still sees a track has reported it within this time. */
   private static final long MAX_SCAN_MILLIS = 15_000;
 
@@ -199,6 +196,6 @@ final class ReportingSources {
             ? heldErrorMetres
             : errorMetres;
     return step.getLengthMetres() > Kinematics.MAX_DEVIATIONS * noiseMetres
-        && step.getLengthMetres() < MAX_BIAS_METRES;
+        && step.getLengthMetres() < Kinematics.MAX_BIAS_METRES;
   }
 }

@@ -79,6 +79,24 @@ record RequestKeys(PendingBatch batch, Admission admission) {
     return result;
   }
 
+  /** A source's {@code drop} that an amendment has outranked stays superseded too. */
+  Result sequenceOutrankedDrop(
+      Request.Withdrawal drop, long nowMillis, Function<Request, Result> sequence) {
+    long keyId = Hashes.hashText(drop.trackId() + drop.source() + RequestFacts.dateWithdrawal(drop));
+    int keyCount = batch.memberState.evictKeys(nowMillis);
+    StoredKey earlier = batch.memberState.getKey(keyId);
+    if (earlier != null) {
+      return earlier.toResult().withFirstDecidedAt(0);
+    }
+    Result result = sequence.apply(drop);
+    if (result instanceof Result.Superseded first && keyCount < MAX_KEY_COUNT_FOR_NAMES) {
+      storeKey(
+          new StoredKey(
+              keyId, nowMillis, first.version(), first.epoch(), first.ownerId(), true, false));
+    }
+    return result;
+  }
+
   private void storeKey(StoredKey key) {
     batch.addRecord(key);
     batch.addBarrier();

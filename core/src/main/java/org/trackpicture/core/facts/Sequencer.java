@@ -96,6 +96,14 @@ public final class Sequencer {
           : sequenceRestoration(restoration, held, clusterTimeMillis);
     }
     TrackState state = held;
+    if (request instanceof Request.Withdrawal withdrawal
+        && withdrawal.drops()
+        && held != null
+        && RequestFacts.dateWithdrawal(withdrawal)
+            < held.attributes().decisions().getLastAmendment().decidedAtMillis()) {
+      return keys.sequenceOutrankedDrop(
+          withdrawal, clusterTimeMillis, next -> sequenceFacts(next, state, clusterTimeMillis));
+    }
     return request instanceof Request.Dated dated
         ? keys.sequenceOnce(
             dated, clusterTimeMillis, next -> sequenceFacts(next, state, clusterTimeMillis))
@@ -168,14 +176,16 @@ public final class Sequencer {
    * The two can have any order in time, and an object of no known domain is at most an aircraft.
    */
   private boolean contradictsPosition(TrackState held, Request.Report report, Verdict verdict) {
-    Domain domain = held.attributes().domain();
-    return (verdict.outcome() != Outcome.MOVES || domain == Domain.UNKNOWN)
-        && !Kinematics.isReachable(
-            held,
-            domain == Domain.UNKNOWN ? Domain.AIR : domain,
-            report.observation(),
-            report.quality(),
-            precision)
+    Domain shown = held.attributes().domain();
+    Domain domain = shown == Domain.UNKNOWN ? Domain.AIR : shown;
+    boolean isUnreachable =
+        (verdict.outcome() != Outcome.MOVES || shown == Domain.UNKNOWN)
+            && !Kinematics.isReachable(
+                held, domain, report.observation(), report.quality(), precision);
+    // Their motion was the only evidence for a merge of ids without a common address.
+    return (isUnreachable
+            || (!Kinematics.isExplainedByBias(precision, held, domain, report)
+                && !MergeChecks.haveOneAddress(held, report.source())))
         && verdict.outcome() != Outcome.STARTS_TRACK
         && !held.dropped()
         && report.hasFix()

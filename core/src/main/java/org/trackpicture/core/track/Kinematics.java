@@ -17,6 +17,12 @@ public final class Kinematics {
   /** Radars differ by less than this factor, and all of their positions are worth showing. */
   public static final double COARSE_ACCURACY_RATIO = 5;
 
+  /** Two sensors disagree by less than this, so a longer step is motion. */
+  public static final double MAX_BIAS_METRES = 2_000;
+
+  /** An object can have been this much faster between two observations than either states. */
+  private static final double SPEED_MARGIN_RATIO = 1.5;
+
   private Kinematics() {}
 
   /** Returns whether the object of {@code from} can also be at {@code observation}. */
@@ -43,12 +49,40 @@ public final class Kinematics {
       Quality firstQuality,
       Observation second,
       Quality secondQuality) {
+    return domain == Domain.UNKNOWN
+        || isWithinReach(
+            precision,
+            REACH_MARGIN_METRES, getTopSpeedMetresPerSecond(domain),
+            first, firstQuality, second, secondQuality);
+  }
+
+  /** Returns whether a bias, their errors and their stated speeds explain the distance of the two. */
+  public static boolean isExplainedByBias(
+      Precision precision, TrackState held, Domain domain, Request.Report report) {
+    Observation first = held.observation();
+    Observation second = report.observation();
+    double speed =
+        first.speed() == Observation.UNKNOWN || second.speed() == Observation.UNKNOWN
+            ? getTopSpeedMetresPerSecond(domain)
+            : SPEED_MARGIN_RATIO
+                * precision.toMetresPerSecond(Math.max(first.speed(), second.speed()));
+    return isWithinReach(
+        precision, MAX_BIAS_METRES, speed, first, held.attributes().quality(), second, report.quality());
+  }
+
+  private static boolean isWithinReach(
+      Precision precision,
+      double marginMetres,
+ double metresPerSecond,
+      Observation first,
+      Quality firstQuality,
+      Observation second,
+      Quality secondQuality) {
     // This upper bound of the distance spares nearly every report the trigonometry.
     int positionUnits =
         Math.abs(first.latitude() - second.latitude())
             + Math.abs(first.longitude() - second.longitude());
-    if (domain == Domain.UNKNOWN
-        || precision.toDegrees(positionUnits) * METRES_PER_DEGREE <= REACH_MARGIN_METRES) {
+    if (precision.toDegrees(positionUnits) * METRES_PER_DEGREE <= marginMetres) {
       return true;
     }
     // A fast replay multiplies the interval, and also the error of its rounding.
@@ -56,8 +90,8 @@ public final class Kinematics {
     double timeUnits = (Math.abs(second.time() - first.time()) + 1) * replaySpeed - 1;
     double seconds = timeUnits * precision.millisPerTimeUnit / 1000;
     return getDistanceMetres(precision, first, second)
-        <= REACH_MARGIN_METRES
-            + getTopSpeedMetresPerSecond(domain) * seconds
+        <= marginMetres
+            + metresPerSecond * seconds
             + MAX_DEVIATIONS * (getErrorMetres(firstQuality) + getErrorMetres(secondQuality));
   }
 

@@ -1,4 +1,5 @@
 package org.trackpicture.core.ownership;
+import java.util.HashSet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.core.ownership.SequencedTrack.SETTINGS;
@@ -12,7 +13,7 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.trackpicture.core.facts.FactLimits;
+import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.facts.TrackView;
@@ -34,8 +35,7 @@ import org.trackpicture.core.wire.PackedCodec;
 /**
  * Seeded histories of every kind of request, from up to 20 sources. They avoid the admission rules
  * that depend on order: requests by different clocks are more than 5 s apart, only a live track is
- * amended, a drop is withheld while a later amendment would supersede it, and a request that is
- * refused because its track does not exist is sent again.
+ * amended, and a request that is refused because its track does not exist is sent again. A drop that would remove a track amended later must be superseded, and counts only if another copy has applied.
  */
 class RequestOrderPropertyTest {
   private static final int SEED_COUNT = 3_000;
@@ -202,6 +202,7 @@ class RequestOrderPropertyTest {
       List<Request> collected = history.selectSome();
       List<Request> requests = new ArrayList<>(history.requests);
       requests.removeAll(collected);
+      history.appliedRequests.addAll(collected);
       requests.add(new Request.Facts(SequencedTrack.ID, joinRequests(collected)));
       history.assertView(history.deliverRequests(requests, true));
     }
@@ -219,6 +220,11 @@ class RequestOrderPropertyTest {
     private final int sourceCount;
     private final List<Request> requests = new ArrayList<>();
     private final List<Request> refusedRequests = new ArrayList<>();
+    private final Set<Request> appliedRequests = new HashSet<>();
+
+    /** Each has a track and a drop whose repetitions must stay superseded there. */
+    private final Set<List<Object>> supersededDrops = new HashSet<>();
+
     private double seconds;
     private boolean isDropped;
 
@@ -354,8 +360,7 @@ class RequestOrderPropertyTest {
       SequencedTrack track = new SequencedTrack();
       track.setClusterTime(seconds);
       for (Request request : deliveries) {
-        if (reversesAmendment(request, track)
-            || track.submitRequest(request) instanceof Result.Refused) {
+        if (deliverRequest(request, track) instanceof Result.Refused) {
           refusedRequests.add(request);
         }
         assertVersionShowsItsFacts(track);
@@ -368,6 +373,19 @@ class RequestOrderPropertyTest {
       }
       sendRefusedAgain(track);
       return track;
+    }
+
+    private Result deliverRequest(Request request, SequencedTrack track) {
+      if (!reversesAmendment(request, track) && !supersededDrops.contains(List.of(track, request))) {
+        appliedRequests.add(request);
+        return track.submitRequest(request);
+      }
+      supersededDrops.add(List.of(track, request));
+      TrackFacts before = track.getFacts();
+      Result result = track.submitRequest(request);
+      assertThat(result).as("seed %d: %s", seed, request).isInstanceOf(Result.Superseded.class);
+      assertThat(track.getFacts()).as("seed %d: %s", seed, request).isEqualTo(before);
+      return result;
     }
 
     private static boolean reversesAmendment(Request request, SequencedTrack track) {
@@ -383,9 +401,7 @@ class RequestOrderPropertyTest {
 
     private void sendRefusedAgain(SequencedTrack track) {
       for (int round = 0; round < 2; round++) {
-        refusedRequests.stream()
-            .filter(request -> !reversesAmendment(request, track))
-            .forEach(track::submitRequest);
+        refusedRequests.forEach(request -> deliverRequest(request, track));
       }
     }
 
@@ -402,8 +418,11 @@ class RequestOrderPropertyTest {
     }
 
     private void assertView(SequencedTrack track) {
+      TrackFacts facts = joinRequests(requests.stream().filter(appliedRequests::contains).toList());
       TrackView expected =
-          TrackView.computeView(FactLimits.limitFacts(joinRequests(requests), SETTINGS), SETTINGS);
+          TrackView.computeView(
+              facts.selectEvents(event -> !isReplacedByRepetition(event, facts)), SETTINGS);
+      appliedRequests.clear();
       TrackState state = track.getState();
       assertThat(state != null && !state.dropped())
           .as("seed %d is live", seed)
@@ -411,6 +430,20 @@ class RequestOrderPropertyTest {
       if (expected.isLive()) {
         assertThat(state.attributes().view()).as("seed %d", seed).isEqualTo(expected);
       }
+    }
+
+    /** An API client's alert ends with its next one of that kind. */
+    private static boolean isReplacedByRepetition(Event event, TrackFacts facts) {
+      Predicate<Event> isLikeEvent =
+          other ->
+              other.isAlert()
+                  && other.receipts().lastFeedMillis() == 0
+                  && other.key().kind() == event.key().kind()
+                  && other.sources().equals(event.sources());
+      return isLikeEvent.test(event)
+          && facts.events().stream()
+              .filter(isLikeEvent)
+              .anyMatch(later -> later.key().statedAtMillis() > event.key().statedAtMillis());
     }
 
     @SafeVarargs
