@@ -1,14 +1,29 @@
 # BF6: a decision about a merged track that arrives after its separation misses the alias
 
-Found by an independent test of the fixes to merges. Open.
+Found by an independent test of the fixes to merges.
 
-**How it shows.** An operator amends a merged track, or cancels its alert, and the request is delayed until the alias has been separated. It is `saved` for the id
-that it names. The other id lacks the amendment, and keeps its alert.
+**How it showed.** An operator amends a merged track, or cancels its alert, and the request is delayed until the alias has been separated. It was `saved` for the id
+that it named. The other id lacked the amendment, and kept its alert.
 
-**Cause.** The owner copies a decision to the aliases whose facts it holds. A separated alias is in another shard, and the former primary does not keep the
-time at which the merge ended.
+**Cause.** The owner copies a decision to the aliases whose facts it holds. A separated alias is in another shard.
 
-**What would fix it.** The owner would keep that time, reopen the separation as `RestoredMerges` does, and let the alias fetch the copy. A request
-that names the alias needs the opposite way too. Nothing was built, because the find came too late to be tested.
+**Fix.** The post that takes the request completes it (`LateDecisions`). If the decision is over 1 s old and its id was merged then, the post waits until its picture has
+the result's version. `MergesAtTime` reads the ids of that time from the aliases' merges, whose start and origin enclose the time in which they were one track. Each separated
+part gets a copy with the same time. The result is `unknown` until the copies have results, so a client's repetition completes it after a crash. No format changes.
 
-**Test.** `MergedIdsTest.amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth` is an expected failure.
+| Option | Result |
+| --- | --- |
+| The former primary reopens the separation, as first planned | Rejected by reasoning. It serves only requests that name the primary, and one level of a chain. |
+| The aliases' owners copy amendments whose times lie within a former merge | Rejected by reasoning. An inherited amendment has such a time without having concerned that merge. |
+| Copies to the ids that the picture shows, without waiting | Rejected by reasoning. After an outage, the picture shows merges that ended before the decision. |
+| A field for the merge's end | A packed record has at most 8 components, and `MergeState` has 8. |
+
+A second separation raised the origin, and so would have extended the interval. It now moves the start too, which leaves the interval empty.
+
+**Limits.** An alias keeps one record for each primary. After a second separation, a new merge with that primary or the alias's reuse, a late decision reaches only the ids that
+are otherwise connected. A part that is dropped refuses its amendment, as any dropped track does. A sensor's stale mark is not copied.
+
+**Tests.** `MergedIdsTest.amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth`, `cancellationThatArrivesAfterTheSeparationEndsTheAlertOfTheAlias` and
+`lateAmendmentFromBetweenTwoSeparationsLeavesTheOtherId`. `TrackModel` now keeps the former merges, so `TrackModelTest` compares chains too.
+
+**Cost.** The result of a late decision about a merged track waits for the post's picture, and is `unknown` while that lags by more than the deadline. It needs cluster version 8.

@@ -49,6 +49,5 @@ The model leaves these open. `MergedIdsTest` scripts the first three.
 - Which id's position a merged track shows, and an id's position after a takeover or after another id has ended.
 - A drop that arrives late, and keys without a stated time.
 - Requests within one merge's steps. A decision that the alias still takes concerns only the alias. A drop of the primary covers the alias from the merge's start.
-- A decision that was made while two ids were merged, and first arrives after their separation. It reaches only the id that it names.
 - The reuse of a primary with several aliases. They become separate tracks, each with the amendments, until their address or an operator merges them again.
 - Federates and forced recoveries, which have their own comparisons.

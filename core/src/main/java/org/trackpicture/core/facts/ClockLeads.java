@@ -1,16 +1,17 @@
 package org.trackpicture.core.facts;
-import org.trackpicture.core.track.Receipt;
 
 import java.util.HashMap;
 import java.util.Map;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 
 /**
  * Measures by how much each source has dated its reports after their arrival. A report that is
- * dated later than that after a drop cannot have been shown to the drop's operator. A source's smallest delay also bounds how slow its clock is, and so when it has made a withdrawal. Only the owner
- * keeps this, in memory.
+ * dated later than that after a drop cannot have been shown to the drop's operator. A source's
+ * smallest delay also bounds how slow its clock is, and so when it has made a withdrawal. Only the
+ * owner keeps this, in memory.
  */
 final class ClockLeads {
   /** Covers the difference between the cluster times of the owner and of the operator's client. */
@@ -70,7 +71,8 @@ final class ClockLeads {
       }
       delay = delaysBySource.computeIfAbsent(source, unused -> new Delay());
     }
-    if (delayMillis <= delay.minMillis || nowMillis - delay.measuredAtMillis > DELAY_WINDOW_MILLIS) {
+    if (delayMillis <= delay.minMillis
+        || nowMillis - delay.measuredAtMillis > DELAY_WINDOW_MILLIS) {
       delay.minMillis = delayMillis;
       delay.measuredAtMillis = nowMillis;
     }

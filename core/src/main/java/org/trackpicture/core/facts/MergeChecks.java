@@ -1,11 +1,10 @@
 package org.trackpicture.core.facts;
-import org.trackpicture.core.track.TrackState;
-import java.util.function.Function;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +14,7 @@ import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
 
 /**
  * Decides whether the ids of a track can be one object. An exercise is never a real object. The
@@ -100,7 +100,9 @@ public final class MergeChecks {
     return getClaims(alias, Field.ICAO_ADDRESS).anyMatch(value -> value.equals(address));
   }
 
-  /** Returns whether the id of {@code source} and that of the track's position claim one address. */
+  /**
+   * Returns whether the id of {@code source} and that of the track's position claim one address.
+   */
   static boolean haveOneAddress(TrackState held, String source) {
     TrackFacts facts = held.attributes().facts().explicitFacts();
     Function<String, Stream<Object>> getAddresses =
@@ -109,7 +111,8 @@ public final class MergeChecks {
                 MergedFacts.selectFacts(facts, Scope.getAliasId(name)::equals), Field.ICAO_ADDRESS);
     return getAddresses
         .apply(source)
-        .anyMatch(address -> getAddresses.apply(held.attributes().source()).anyMatch(address::equals));
+        .anyMatch(
+            address -> getAddresses.apply(held.attributes().source()).anyMatch(address::equals));
   }
 
   private static Stream<Object> getClaims(TrackFacts facts, Field field) {

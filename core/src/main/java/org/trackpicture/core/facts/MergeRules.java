@@ -109,8 +109,17 @@ final class MergeRules {
     Origin origin = request.isAutomatic() ? Origin.NONE : request.origin();
     if (request.separates()) {
       MergeState ended = Objects.requireNonNull(latest);
-      return new MergeState(
-          ended.primaryId(), ended.startedAtMillis(), Phase.SEPARATING, origin, true);
+      // The ids were one track from the start to the origin, which a second separation must not
+      // extend.
+      return ended.holdsFacts()
+          ? new MergeState(
+              ended.primaryId(), ended.startedAtMillis(), Phase.SEPARATING, origin, true)
+          : new MergeState(
+              ended.primaryId(),
+              Math.max(ended.startedAtMillis() + 1, origin.decidedAtMillis()),
+              Phase.SEPARATED,
+              origin,
+              true);
     }
     long startedAtMillis =
         active != null

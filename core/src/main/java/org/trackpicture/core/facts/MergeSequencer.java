@@ -1,6 +1,6 @@
 package org.trackpicture.core.facts;
-import java.util.List;
 
+import java.util.List;
 import java.util.Objects;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.PositionRules.Outcome;
@@ -191,7 +191,10 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
                     : null);
     // The track can have kept a position of this id's earlier object as its own.
     Position own = IdPositions.findLatest(facts, String::isEmpty);
-    if (merge.isActive() && merge.primaryId().isEmpty() && own != null && !Scope.getAliasId(own.source()).isEmpty()) {
+    if (merge.isActive()
+        && merge.primaryId().isEmpty()
+        && own != null
+        && !Scope.getAliasId(own.source()).isEmpty()) {
       added = added.joinMerge(merge.withPositions(own, null));
     }
     return IdPositions.storePosition(facts.joinFacts(added), position);

@@ -82,7 +82,8 @@ record RequestKeys(PendingBatch batch, Admission admission) {
   /** A source's {@code drop} that an amendment has outranked stays superseded too. */
   Result sequenceOutrankedDrop(
       Request.Withdrawal drop, long nowMillis, Function<Request, Result> sequence) {
-    long keyId = Hashes.hashText(drop.trackId() + drop.source() + RequestFacts.dateWithdrawal(drop));
+    long keyId =
+        Hashes.hashText(drop.trackId() + drop.source() + RequestFacts.dateWithdrawal(drop));
     int keyCount = batch.memberState.evictKeys(nowMillis);
     StoredKey earlier = batch.memberState.getKey(keyId);
     if (earlier != null) {

@@ -22,18 +22,13 @@ public final class AliasRequests {
       return report.moveTo(targetId, Scope.qualifySource(report.source(), aliasId));
     }
     if (request instanceof Request.Dated dated && !(request instanceof Request.Merge)) {
-      return moveDatedRequest(dated, targetId).withAliasId(aliasId);
+      return moveDatedRequest(dated, targetId, dated.operationId()).withAliasId(aliasId);
     }
     if (request instanceof Request.Withdrawal withdrawal) {
-      return new Request.Withdrawal(
+      return moveWithdrawal(
+          withdrawal,
           targetId,
-          withdrawal.source().isEmpty() ? "" : Scope.qualifySource(withdrawal.source(), aliasId),
-          withdrawal.timeMillis(),
-          withdrawal.effect(),
-          withdrawal.alertKind(),
-          withdrawal.receipt(),
-          withdrawal.exclusiveSource(),
-          withdrawal.shownAlerts());
+          withdrawal.source().isEmpty() ? "" : Scope.qualifySource(withdrawal.source(), aliasId));
     }
     return request instanceof Request.Facts submitted
         ? new Request.Facts(
@@ -43,8 +38,31 @@ public final class AliasRequests {
         : request;
   }
 
-  private static Request.Dated moveDatedRequest(Request.Dated request, String targetId) {
-    long operationId = request.operationId();
+  /** Returns {@code decision} as if it had named {@code trackId}, at its exact time. */
+  static Request copyDecision(Request decision, String trackId) {
+    if (decision instanceof Request.Withdrawal withdrawal) {
+      return moveWithdrawal(withdrawal, trackId, withdrawal.source());
+    }
+    Request.Dated dated = (Request.Dated) decision;
+    return moveDatedRequest(
+        dated.withTime(dated.origin().decidedAtMillis()), trackId, Request.NO_OPERATION_ID);
+  }
+
+  private static Request moveWithdrawal(
+      Request.Withdrawal withdrawal, String targetId, String source) {
+    return new Request.Withdrawal(
+        targetId,
+        source,
+        withdrawal.timeMillis(),
+        withdrawal.effect(),
+        withdrawal.alertKind(),
+        withdrawal.receipt(),
+        withdrawal.exclusiveSource(),
+        withdrawal.shownAlerts());
+  }
+
+  private static Request.Dated moveDatedRequest(
+      Request.Dated request, String targetId, long operationId) {
     Origin origin = request.origin();
     long uncertaintyMillis = request.uncertaintyMillis();
     if (request instanceof Request.Drop drop) {

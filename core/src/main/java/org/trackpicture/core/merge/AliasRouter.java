@@ -32,6 +32,7 @@ public final class AliasRouter {
   private final MergeIndex index;
   private final Ingress ingress;
   private final PendingMerges pendingMerges;
+  private final LateDecisions lateDecisions;
 
   public AliasRouter(
       Clock clock, ClusterSettings settings, ClusterView view, MergeIndex index, Ingress ingress) {
@@ -41,11 +42,13 @@ public final class AliasRouter {
     this.index = index;
     this.ingress = ingress;
     pendingMerges = new PendingMerges(settings, index);
+    lateDecisions = new LateDecisions(index);
   }
 
   /** {@code nowMillis} is monotonic. */
   public void runDueTasks(long nowMillis) {
     pendingMerges.runDueTasks(nowMillis);
+    lateDecisions.runDueTasks(nowMillis);
   }
 
   /** As {@link Ingress#submitRequests(String, long, List, Consumer)}. */
@@ -63,8 +66,27 @@ public final class AliasRouter {
         return;
       }
     }
+    Attempt first = new Attempt(clientId, clock.getMonotonicMillis() + timeoutMillis, 1);
+    long submittedAtMillis = view.getClusterTimeMillis();
+    routeRequests(
+        first,
+        requests,
+        view.getRoster().clusterVersion() < ClusterVersions.V8
+            ? onResults
+            : results ->
+                lateDecisions.completeRequests(
+                    requests,
+                    results,
+                    submittedAtMillis,
+                    first.deadlineMillis(),
+                    (copies, onCopied) -> routeRequests(first, copies, onCopied),
+                    onResults));
+  }
+
+  private void routeRequests(
+      Attempt first, List<Request> requests, Consumer<List<Result>> onResults) {
     submitAttempt(
-        new Attempt(clientId, clock.getMonotonicMillis() + timeoutMillis, 1),
+        first,
         requests,
         requests.stream().map(request -> redirectRequest(request, findTargetId(request))).toList(),
         onResults);
@@ -162,9 +184,9 @@ public final class AliasRouter {
   }
 
   /** A repetition goes on with the time of its first attempt, and so replaces no later decision. */
-  private static Request withFirstTime(Request request, Result redirection) {
-    return request instanceof Request.Dated dated && redirection.firstDecidedAtMillis() != 0
-        ? dated.withTime(redirection.firstDecidedAtMillis())
+  static Request withFirstTime(Request request, Result result) {
+    return request instanceof Request.Dated dated && result.firstDecidedAtMillis() != 0
+        ? dated.withTime(result.firstDecidedAtMillis())
         : request;
   }
 

@@ -52,11 +52,17 @@ public final class Kinematics {
     return domain == Domain.UNKNOWN
         || isWithinReach(
             precision,
-            REACH_MARGIN_METRES, getTopSpeedMetresPerSecond(domain),
-            first, firstQuality, second, secondQuality);
+            REACH_MARGIN_METRES,
+            getTopSpeedMetresPerSecond(domain),
+            first,
+            firstQuality,
+            second,
+            secondQuality);
   }
 
-  /** Returns whether a bias, their errors and their stated speeds explain the distance of the two. */
+  /**
+   * Returns whether a bias, their errors and their stated speeds explain the distance of the two.
+   */
   public static boolean isExplainedByBias(
       Precision precision, TrackState held, Domain domain, Request.Report report) {
     Observation first = held.observation();
@@ -67,13 +73,19 @@ public final class Kinematics {
             : SPEED_MARGIN_RATIO
                 * precision.toMetresPerSecond(Math.max(first.speed(), second.speed()));
     return isWithinReach(
-        precision, MAX_BIAS_METRES, speed, first, held.attributes().quality(), second, report.quality());
+        precision,
+        MAX_BIAS_METRES,
+        speed,
+        first,
+        held.attributes().quality(),
+        second,
+        report.quality());
   }
 
   private static boolean isWithinReach(
       Precision precision,
       double marginMetres,
- double metresPerSecond,
+      double metresPerSecond,
       Observation first,
       Quality firstQuality,
       Observation second,

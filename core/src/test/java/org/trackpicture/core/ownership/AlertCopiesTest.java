@@ -14,7 +14,6 @@ import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Copies and echoes of a device's alerts and cancellations, each through another feed. */
 class AlertCopiesTest extends SequencedTrack {

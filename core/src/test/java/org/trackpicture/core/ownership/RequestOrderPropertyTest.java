@@ -1,11 +1,11 @@
 package org.trackpicture.core.ownership;
-import java.util.HashSet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.core.ownership.SequencedTrack.SETTINGS;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -35,7 +35,9 @@ import org.trackpicture.core.wire.PackedCodec;
 /**
  * Seeded histories of every kind of request, from up to 20 sources. They avoid the admission rules
  * that depend on order: requests by different clocks are more than 5 s apart, only a live track is
- * amended, and a request that is refused because its track does not exist is sent again. A drop that would remove a track amended later must be superseded, and counts only if another copy has applied.
+ * amended, and a request that is refused because its track does not exist is sent again. A drop
+ * that would remove a track amended later must be superseded, and counts only if another copy has
+ * applied.
  */
 class RequestOrderPropertyTest {
   private static final int SEED_COUNT = 3_000;
@@ -376,7 +378,8 @@ class RequestOrderPropertyTest {
     }
 
     private Result deliverRequest(Request request, SequencedTrack track) {
-      if (!reversesAmendment(request, track) && !supersededDrops.contains(List.of(track, request))) {
+      if (!reversesAmendment(request, track)
+          && !supersededDrops.contains(List.of(track, request))) {
         appliedRequests.add(request);
         return track.submitRequest(request);
       }

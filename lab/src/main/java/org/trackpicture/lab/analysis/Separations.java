@@ -32,16 +32,22 @@ record Separations(CheckContext context, TrackHistory track, RoundingRule roundi
     // A report that a result has redirected is recorded for its primary.
     boolean isRedirected =
         listReports(track, update)
-                .filter(report -> context.merges().listPrimaryIds(alias.id(), report.resultMillis()).anyMatch(track.id()::equals))
-                .anyMatch(
-                    report ->
-                        alias.submissions().stream()
-                            .anyMatch(own -> own.sensorIndex() == report.sensorIndex()));
+            .filter(
+                report ->
+                    context
+                        .merges()
+                        .listPrimaryIds(alias.id(), report.resultMillis())
+                        .anyMatch(track.id()::equals))
+            .anyMatch(
+                report ->
+                    alias.submissions().stream()
+                        .anyMatch(own -> own.sensorIndex() == report.sensorIndex()));
     if (!isRedirected && listReports(alias, update).findAny().isEmpty()) {
       return false;
     }
     // It can have left as the alias of another id.
-    List<String> primaryIds = context.merges().listPrimaryIds(alias.id(), Integer.MAX_VALUE).toList();
+    List<String> primaryIds =
+        context.merges().listPrimaryIds(alias.id(), Integer.MAX_VALUE).toList();
     return Stream.concat(
             Stream.of(alias), listAliases().filter(other -> primaryIds.contains(other.id())))
         .flatMap(Separations::listReturns)
@@ -69,7 +75,12 @@ record Separations(CheckContext context, TrackHistory track, RoundingRule roundi
   long countReturns() {
     return Stream.concat(Stream.of(track), listAliases())
         .filter(history -> listReturns(history).findAny().isPresent())
-        .flatMap(history -> history.updates().stream().filter(ShownUpdate::dropped).map(ShownUpdate::version).distinct())
+        .flatMap(
+            history ->
+                history.updates().stream()
+                    .filter(ShownUpdate::dropped)
+                    .map(ShownUpdate::version)
+                    .distinct())
         .count();
   }
 }

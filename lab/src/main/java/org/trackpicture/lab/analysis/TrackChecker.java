@@ -189,7 +189,8 @@ final class TrackChecker {
     long maxCount = MERGE_VERSION_COUNT * context.merges().listPossibleAliases(track.id()).count();
     return ++unchangedVersionCount <= maxCount
         || unchangedVersionCount
-            <= maxCount + (SEPARATION_VERSION_COUNT + MERGE_VERSION_COUNT) * separations.countReturns();
+            <= maxCount
+                + (SEPARATION_VERSION_COUNT + MERGE_VERSION_COUNT) * separations.countReturns();
   }
 
   private static boolean changesAttributes(SavedUpdate previous, SavedUpdate update) {
@@ -251,7 +252,8 @@ final class TrackChecker {
 
   /** A separated id shows its latest report, even if that had not moved the merged track. */
   private boolean followsSeparation(ShownUpdate shown) {
-    for (SavedUpdate update : updatesByVersion.headMap(shown.version(), true).descendingMap().values()) {
+    for (SavedUpdate update :
+        updatesByVersion.headMap(shown.version(), true).descendingMap().values()) {
       if (update.isDrop()) {
         return context.merges().canBeAlias(track.id());
       }

@@ -24,7 +24,10 @@ public enum ViolationKind {
   UNSUBMITTED_VALUE_SHOWN(2),
   /** A track's version falls on a console, also across reconnections. */
   VERSION_WENT_BACK(2),
-  /** A track's observation time falls on a console or among all known versions, and no separation explains it. */
+  /**
+   * A track's observation time falls on a console or among all known versions, and no separation
+   * explains it.
+   */
   OBSERVATION_WENT_BACK(2),
   /** A version is sent twice on one stream, or a report is sequenced or saved twice. */
   DUPLICATE_UPDATE(2),

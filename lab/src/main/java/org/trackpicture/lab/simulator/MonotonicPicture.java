@@ -14,7 +14,8 @@ final class MonotonicPicture implements Invariant {
         && (track.version() <= previous.version()
             || (!track.dropped()
                 && track.observation().time() < previous.observation().time()
-                && !TrackMembers.fromVersion(previous).hasPositionLeft(TrackMembers.fromVersion(track))))) {
+                && !TrackMembers.fromVersion(previous)
+                    .hasPositionLeft(TrackMembers.fromVersion(track))))) {
       throw createViolation(process + " shows " + track + " after " + previous);
     }
   }

@@ -1,11 +1,11 @@
 package org.trackpicture.lab.simulator;
-import java.util.function.Consumer;
 
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
@@ -16,8 +16,8 @@ import org.trackpicture.core.track.TrackState;
 
 /**
  * Promises 1 and 3: over all posts and results, a higher version of a track never has an earlier
- * observation, unless the id of that observation has left the track, or a lower epoch. {@link Convergence} checks that the
- * newest version remains.
+ * observation, unless the id of that observation has left the track, or a lower epoch. {@link
+ * Convergence} checks that the newest version remains.
  */
 final class SavedNeverLost implements Invariant {
   private record VersionKey(String trackId, long version) {}

@@ -1,10 +1,10 @@
 package org.trackpicture.lab.simulator;
-import java.util.stream.Collectors;
 
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.track.TrackState;
@@ -49,7 +49,9 @@ record TrackMembers(Map<String, Set<Link>> pathsById, Set<Link> links, String po
   }
 
   private Set<Link> listLinks(String aliasId) {
-    return links.stream().filter(link -> link.aliasId().equals(aliasId)).collect(Collectors.toSet());
+    return links.stream()
+        .filter(link -> link.aliasId().equals(aliasId))
+        .collect(Collectors.toSet());
   }
 
   /** Returns whether the {@code later} version can have an earlier position than this one. */

@@ -7,15 +7,18 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.facts.Amendments;
 import org.trackpicture.core.facts.Claim;
+import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Alert;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
@@ -28,7 +31,6 @@ import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.testing.ExpectedFailure;
 
 /**
  * The cases that {@link TrackModelTest} leaves open: contradictions, feeds, validities and races.
@@ -137,6 +139,24 @@ class MergedIdsTest {
     assertSeparated();
     assertThat(getAttributes(aliasId).isAlert()).isEqualTo(isAlert);
     assertThat(getAttributes(primaryId).isAlert()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1000, 1", "false, 3000, 0", "true, 3000, 1"})
+  void mergeByMotionEndsOnceNoBiasExplainsTheDistance(
+      boolean hasAddress, int distanceMetres, int expectedAliasCount) {
+    Description description = hasAddress ? ADDRESSED : AIRCRAFT;
+    reportBoth(description);
+    submitRequest(Request.Merge.createAutomatic(aliasId, primaryId, getTimeMillis()));
+    waitForAliases(1);
+    double metresPerUnit = cluster.settings.precision().toDegrees(1) * 111_195;
+
+    submitAll(
+        List.of(
+            createReport(primaryId, description),
+            createReport(aliasId, description, LATITUDE + (int) (distanceMetres / metresPerUnit))));
+
+    assertThat(getAttributes(primaryId).getMergedIds()).hasSize(expectedAliasCount);
   }
 
   @ParameterizedTest
@@ -316,8 +336,7 @@ class MergedIdsTest {
     reportBoth(AIRCRAFT);
     amendLabel(primaryId, "EARLIER");
     amendLabel(aliasId, "LATER");
-    Request delayed =
-        new Request.Amendment(aliasId, 0, script.workload.createOrigin(), false, null, true, null);
+    Request delayed = createAmendment(aliasId, null);
     script.runForMillis(1_000);
     mergeTracks();
     assertThat(getAttributes(primaryId).operatorLabel()).isEqualTo("LATER");
@@ -327,21 +346,95 @@ class MergedIdsTest {
     assertThat(getAttributes(primaryId).operatorLabel()).isEqualTo("EARLIER");
   }
 
-  @Test
-  @ExpectedFailure(bug = "late-decision-misses-alias", message = "label of the former alias")
-  void amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth() {
-    reportBoth(AIRCRAFT);
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth(
+      boolean namesAlias, boolean isAutomatic) {
+    reportBoth(isAutomatic ? ADDRESSED : AIRCRAFT);
+    if (isAutomatic) waitForAliases(1);
+    else mergeTracks();
+    Request delayed = createAmendment(namesAlias ? aliasId : primaryId, "BANDIT");
+    script.runForMillis(2_000);
+    // The distant post still shows the merge when it submits the amendment.
+    submitAhead(
+        isAutomatic ? createReport(aliasId, ADDRESSED, FAR_LATITUDE) : createDecision(aliasId, ""));
+
+    assertThat(submitAt(distantPost, delayed)).isInstanceOf(Result.Saved.class);
+
+    assertSeparated();
+    assertThat(getAttributes(aliasId).operatorLabel()).isEqualTo("BANDIT");
+    assertThat(getAttributes(primaryId).operatorLabel()).isEqualTo("BANDIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancellationThatArrivesAfterTheSeparationEndsTheAlertOfTheAlias(boolean isCollected) {
+    submitRequest(createReport(primaryId, AIRCRAFT));
+    submitRequest(createReport(aliasId, AIRCRAFT));
+    submitRequest(createReport(aliasId, EMERGENCY));
     mergeTracks();
     Request delayed =
-        new Request.Amendment(
-            primaryId, 0, script.workload.createOrigin(), false, null, true, "BANDIT");
+        new Receipt(Receipt.Channel.COT, getTimeMillis())
+            .stampRequest(
+                Request.Withdrawal.createCancellation(
+                    primaryId, "tak", getTimeMillis(), AlertKind.EMERGENCY));
+    script.runForMillis(1_000);
+    submitDecision(aliasId, "");
+
+    submitRequest(
+        isCollected
+            ? new Request.Facts(primaryId, RequestFacts.createFacts(delayed, cluster.settings))
+            : delayed);
+
+    assertThat(getAttributes(aliasId).alerts()).isEmpty();
+  }
+
+  @Test
+  void lateAmendmentFromBetweenTwoSeparationsLeavesTheOtherId() {
+    reportBoth(AIRCRAFT);
+    mergeTracks();
+    submitDecision(aliasId, "");
+    Request delayed = createAmendment(primaryId, "BANDIT");
+    script.runForMillis(2_000);
     submitDecision(aliasId, "");
 
     submitRequest(delayed);
 
-    assertThat(getAttributes(aliasId).operatorLabel())
-        .as("label of the former alias")
-        .isEqualTo("BANDIT");
+    assertThat(getAttributes(primaryId).operatorLabel()).isEqualTo("BANDIT");
+    assertThat(getAttributes(aliasId).operatorLabel()).isNull();
+  }
+
+  @Test
+  void primaryLeavesThePositionOfAReusedIdThatWasMergedAgain() {
+    submitRequest(createReport(primaryId, AIRCRAFT));
+    submitRequest(createReport(aliasId, AIRCRAFT, LATITUDE + 100));
+    mergeTracks();
+    submitRequest(
+        createReport(aliasId, AIRCRAFT, LATITUDE + 200).withQuality(Quality.NONE.withNewTrack()));
+    assertSeparated();
+    Observation kept = getTrack(primaryId).observation();
+    mergeTracks();
+    assertThat(getTrack(primaryId).observation()).isNotEqualTo(kept);
+
+    submitDecision(aliasId, "");
+
+    assertThat(getTrack(primaryId).observation()).isEqualTo(kept);
+  }
+
+  @Test
+  void separatedAliasNeverReturnsAtThePositionOfItsOwnFormerAlias() {
+    String innerId = addId(script.workload.getTrackId(2, 101));
+    reportBoth(AIRCRAFT);
+    submitRequest(createReport(innerId, AIRCRAFT, LATITUDE + 100));
+    submitDecision(innerId, aliasId);
+    submitDecision(aliasId, primaryId);
+    submitRequest(createReport(primaryId, AIRCRAFT, LATITUDE + 200));
+    submitDecision(innerId, "");
+
+    submitAhead(createDecision(aliasId, ""));
+    script.runUntil("the alias returns", () -> !getTrack(aliasId).dropped());
+
+    assertThat(getTrack(aliasId).observation().latitude()).isEqualTo(LATITUDE);
   }
 
   @ParameterizedTest
@@ -498,9 +591,12 @@ class MergedIdsTest {
   }
 
   private void amendLabel(String trackId, String label) {
-    submitRequest(
-        new Request.Amendment(
-            trackId, 0, script.workload.createOrigin(), false, null, true, label));
+    submitRequest(createAmendment(trackId, label));
+  }
+
+  private Request createAmendment(String trackId, String label) {
+    return new Request.Amendment(
+        trackId, 0, script.workload.createOrigin(), false, null, true, label);
   }
 
   private Result submitDecision(String trackId, String otherId) {

@@ -102,7 +102,25 @@ final class ModelledHistory {
           delayedDecisions.remove(0).run();
         }
       }
-      default -> submitRequest(selectElement(answeredRequests), null);
+      default -> repeatRequest(selectElement(answeredRequests));
+    }
+  }
+
+  /** An amendment's repetition reaches a former alias that was dropped at its first arrival. */
+  private void repeatRequest(Request request) {
+    if (request instanceof Request.Amendment amendment) applyAmendment(amendment);
+    submitRequest(request, null);
+  }
+
+  private void applyAmendment(Request.Amendment request) {
+    History id = model.getHistory(request.trackId());
+    if (model.isLive(id)) {
+      model.amendTrack(
+          id,
+          request.setsLabel() ? Field.LABEL : Field.AFFILIATION,
+          new Amendment(
+              request.setsLabel() ? request.label() : request.affiliation(),
+              request.origin().decidedAtMillis()));
     }
   }
 
@@ -148,7 +166,7 @@ final class ModelledHistory {
   private void submitSeparation(History id) {
     if (id.primary != null) {
       separatedIds = List.of(id, id.primary);
-      model.separateAlias(id);
+      model.separateAlias(id, getTimeMillis());
       submitRequest(new Request.Merge(id.id, createKey(), createOrigin(), 0, ""), false);
     }
   }
@@ -162,17 +180,11 @@ final class ModelledHistory {
             ? null
             : selectElement(List.of(Affiliation.HOSTILE, Affiliation.FRIEND));
     String label = clears || !setsLabel ? null : "amended" + ++serialNumber;
-    Origin origin = createOrigin();
-    Request request =
+    Request.Amendment request =
         new Request.Amendment(
-            id.id, createKey(), origin, !setsLabel, affiliation, setsLabel, label);
+            id.id, createKey(), createOrigin(), !setsLabel, affiliation, setsLabel, label);
     return () -> {
-      if (model.isLive(id)) {
-        model.amendTrack(
-            id,
-            setsLabel ? Field.LABEL : Field.AFFILIATION,
-            new Amendment(setsLabel ? label : affiliation, origin.decidedAtMillis()));
-      }
+      applyAmendment(request);
       submitRequest(request, !model.isLive(id));
     };
   }

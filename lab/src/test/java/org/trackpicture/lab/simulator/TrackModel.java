@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,8 @@ final class TrackModel {
   /** An operator's value, or null for a clearing. */
   record Amendment(Object value, long timeMillis) {}
 
+  record Interval(long startMillis, long endMillis) {}
+
   static final class History {
     final String id;
     final List<RaisedAlert> alerts = new ArrayList<>();
@@ -38,6 +41,9 @@ final class TrackModel {
 
     /** It is null if the product need not know it. */
     Observation position;
+
+    /** The start and the end of the last merge with each former primary. */
+    final Map<History, Interval> formerMerges = new HashMap<>();
 
     History(String id) {
       this.id = id;
@@ -64,20 +70,24 @@ final class TrackModel {
 
   /** Returns the ids that are one track with {@code history}. */
   List<History> getTrack(History history) {
-    return getTrackSince(history, Long.MAX_VALUE);
+    return getTrackAt(history, Long.MAX_VALUE);
   }
 
-  /** Returns the ids that have been one track with {@code history} since {@code timeMillis}. */
-  List<History> getTrackSince(History history, long timeMillis) {
+  /** Returns the ids that were one track with {@code history} at {@code timeMillis}. */
+  private List<History> getTrackAt(History history, long timeMillis) {
     return getHistories().stream()
-        .filter(other -> getRootSince(other, timeMillis) == getRootSince(history, timeMillis))
+        .filter(other -> getRootAt(other, timeMillis) == getRootAt(history, timeMillis))
         .toList();
   }
 
-  private static History getRootSince(History history, long timeMillis) {
-    return history.primary == null || history.mergedAtMillis > timeMillis
-        ? history
-        : getRootSince(history.primary, timeMillis);
+  private static History getRootAt(History history, long timeMillis) {
+    if (history.primary != null && history.mergedAtMillis <= timeMillis)
+      return getRootAt(history.primary, timeMillis);
+    for (Map.Entry<History, Interval> merge : history.formerMerges.entrySet()) {
+      if (merge.getValue().startMillis() <= timeMillis && timeMillis < merge.getValue().endMillis())
+        return getRootAt(merge.getKey(), timeMillis);
+    }
+    return history;
   }
 
   boolean isLive(History history) {
@@ -132,9 +142,10 @@ final class TrackModel {
   }
 
   void amendTrack(History history, Field field, Amendment amendment) {
-    for (History id : getTrackSince(history, amendment.timeMillis())) {
+    for (History id : getTrackAt(history, amendment.timeMillis())) {
       Amendment held = id.amendments.get(field);
-      if (amendment.timeMillis() > id.startedAtMillis
+      if (isLive(id)
+          && amendment.timeMillis() > id.startedAtMillis
           && (held == null || held.timeMillis() < amendment.timeMillis())) {
         id.amendments.put(field, amendment);
       }
@@ -148,18 +159,22 @@ final class TrackModel {
     if (alias.primary == null) {
       alias.primary = primary;
       alias.mergedAtMillis = timeMillis;
+      alias.formerMerges.remove(primary);
     } else if (alias.primary != primary) {
       mergeTracks(alias.primary, primary, timeMillis);
     }
   }
 
-  void separateAlias(History alias) {
+  void separateAlias(History alias, long timeMillis) {
+    if (alias.primary != null)
+      alias.formerMerges.put(alias.primary, new Interval(alias.mergedAtMillis, timeMillis));
     alias.primary = null;
   }
 
   /** The id names another object from now on. */
   void reuseId(History history, long timeMillis) {
-    releaseId(history);
+    releaseId(history, timeMillis);
+    history.formerMerges.clear();
     history.alerts.clear();
     history.amendments.clear();
     history.namedAtMillis = 0;
@@ -173,14 +188,14 @@ final class TrackModel {
     histories.sort(Comparator.comparing((History id) -> id.id).reversed());
     for (History history : histories) {
       if (isIdle.test(history) && getHistories().stream().noneMatch(id -> id.primary == history)) {
-        releaseId(history);
+        releaseId(history, 0);
         history.isExpired = true;
       }
     }
   }
 
   /** Each part of the track keeps the amendments. An inherited one counts as later than the own. */
-  private void releaseId(History history) {
+  private void releaseId(History history, long endMillis) {
     List<History> track = getTrack(history);
     Map<Field, Amendment> shown = new EnumMap<>(Field.class);
     Field.ALL.forEach(
@@ -188,7 +203,7 @@ final class TrackModel {
     track.stream()
         .filter(id -> id == history || id.primary == history)
         .toList()
-        .forEach(this::separateAlias);
+        .forEach(id -> separateAlias(id, endMillis));
     track.forEach(id -> id.position = null);
     shown.forEach(
         (field, amendment) -> {

@@ -1,0 +1,180 @@
+package org.trackpicture.core.merge;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.trackpicture.core.facts.Event;
+import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.track.Receipt;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * An owner applies a decision only to the ids that are still merged. This class copies a late one
+ * to the ids that have been separated since it was made. Its result waits for the copies, so a
+ * client repeats it if this post fails in between.
+ */
+final class LateDecisions {
+  /** A younger decision counts as concurrent with a separation, and need not wait. */
+  private static final long MIN_AGE_MILLIS = 1_000;
+
+  interface Submitter {
+    void submitCopies(List<Request> copies, Consumer<List<Result>> onResults);
+  }
+
+  /** A late decision of the request with the index {@code resultIndex}. */
+  private record Late(int resultIndex, Request decision) {}
+
+  private record Pending(
+      List<Late> decisions,
+      List<Result> results,
+      long deadlineMillis,
+      Submitter submitter,
+      Consumer<List<Result>> onResults) {}
+
+  private final MergeIndex index;
+  private List<Pending> pendingBatches = new ArrayList<>();
+
+  LateDecisions(MergeIndex index) {
+    this.index = index;
+  }
+
+  /**
+   * Calls {@code onResults} by the monotonic {@code deadlineMillis}.
+   *
+   * @param submittedAtMillis the cluster time at which this post got {@code requests}
+   */
+  void completeRequests(
+      List<Request> requests,
+      List<Result> results,
+      long submittedAtMillis,
+      long deadlineMillis,
+      Submitter submitter,
+      Consumer<List<Result>> onResults) {
+    List<Late> decisions = new ArrayList<>();
+    for (int position = 0; position < requests.size(); position++) {
+      Request request = requests.get(position);
+      Result result = results.get(position);
+      if (request instanceof Request.Report
+          || !(result instanceof Result.Saved || result instanceof Result.Superseded)) {
+        continue;
+      }
+      for (Request decision : listDecisions(AliasRouter.withFirstTime(request, result))) {
+        if (getDecidedAtMillis(decision) + MIN_AGE_MILLIS < submittedAtMillis
+            && findMerges(decision).hasOtherIds()) {
+          decisions.add(new Late(position, decision));
+        }
+      }
+    }
+    if (decisions.isEmpty()) {
+      onResults.accept(results);
+    } else {
+      pendingBatches.add(
+          new Pending(decisions, new ArrayList<>(results), deadlineMillis, submitter, onResults));
+    }
+  }
+
+  /** Returns the parts of {@code request} that concern every id of its track. */
+  private static List<Request> listDecisions(Request request) {
+    if (request instanceof Request.Facts submitted) {
+      return submitted.facts().events().stream()
+          .filter(event -> event.key().scope().equals(Scope.OWN))
+          .filter(event -> event.key().type() == Event.Type.CANCELLATION)
+          .map(event -> createCancellation(request.trackId(), event))
+          .toList();
+    }
+    boolean isShared =
+        request instanceof Request.Withdrawal withdrawal
+            ? withdrawal.effect() == Request.Withdrawal.Effect.CANCELLATION
+                || (withdrawal.drops() && withdrawal.shownAlerts() != null)
+            : request instanceof Request.Amendment || request instanceof Request.Drop;
+    return isShared ? List.of(request) : List.of();
+  }
+
+  private static Request createCancellation(String trackId, Event event) {
+    Receipt.Channel channel =
+        event.receipts().lastFeedMillis() == 0 ? Receipt.Channel.API : Receipt.Channel.FEED;
+    return Request.Withdrawal.createCancellation(
+            trackId, event.sources().get(0), event.key().statedAtMillis(), event.key().kind())
+        .withReceipt(new Receipt(channel, event.receipts().firstMillis()));
+  }
+
+  private static long getDecidedAtMillis(Request decision) {
+    return decision instanceof Request.Dated dated
+        ? dated.origin().decidedAtMillis()
+        : ((Request.Withdrawal) decision).getDecidedAtMillis();
+  }
+
+  private MergesAtTime findMerges(Request decision) {
+    return new MergesAtTime(index, decision.trackId(), getDecidedAtMillis(decision));
+  }
+
+  void runDueTasks(long nowMillis) {
+    if (pendingBatches.isEmpty()) {
+      return;
+    }
+    List<Pending> checked = pendingBatches;
+    pendingBatches = new ArrayList<>();
+    for (Pending pending : checked) {
+      boolean isTimedOut = nowMillis >= pending.deadlineMillis();
+      if (isTimedOut || pending.decisions().stream().allMatch(late -> isShown(late, pending))) {
+        submitCopies(pending);
+      } else {
+        pendingBatches.add(pending);
+      }
+    }
+  }
+
+  /** An older picture can show a merge that had ended before the decision. */
+  private boolean isShown(Late late, Pending pending) {
+    Result result = pending.results().get(late.resultIndex());
+    TrackState track =
+        index.findTrack(
+            result.primaryId().isEmpty() ? late.decision().trackId() : result.primaryId());
+    long version =
+        result instanceof Result.Saved saved
+            ? saved.version()
+            : ((Result.Superseded) result).version();
+    return (track == null || track.version() >= version)
+        && !findMerges(late.decision()).isChanging();
+  }
+
+  private void submitCopies(Pending pending) {
+    List<Result> results = new ArrayList<>(pending.results());
+    List<Late> copies = new ArrayList<>();
+    for (Late late : pending.decisions()) {
+      if (isShown(late, pending)) {
+        for (String trackId : findMerges(late.decision()).listSeparatedIds()) {
+          copies.add(
+              new Late(late.resultIndex(), AliasRequests.copyDecision(late.decision(), trackId)));
+        }
+      } else {
+        results.set(late.resultIndex(), new Result.Unknown());
+      }
+    }
+    if (copies.isEmpty()) {
+      pending.onResults().accept(results);
+      return;
+    }
+    pending
+        .submitter()
+        .submitCopies(
+            copies.stream().map(Late::decision).toList(),
+            copyResults -> {
+              for (int position = 0; position < copies.size(); position++) {
+                if (needsRepetition(copyResults.get(position))) {
+                  results.set(copies.get(position).resultIndex(), new Result.Unknown());
+                }
+              }
+              pending.onResults().accept(results);
+            });
+  }
+
+  /** A track that has been dropped meanwhile refuses its copy as invalid. */
+  private static boolean needsRepetition(Result result) {
+    return result instanceof Result.Unknown
+        || (result instanceof Result.Refused refused && refused.reason() != RefusalReason.INVALID);
+  }
+}
