@@ -25,7 +25,7 @@ final class LateDecisions {
   }
 
   /** A late decision of the request with the index {@code resultIndex}. */
-  private record Late(int resultIndex, Request decision) {}
+  private record Late(int resultIndex, Request decision, long uncertaintyMillis) {}
 
   private record Pending(
       List<Late> decisions,
@@ -61,10 +61,13 @@ final class LateDecisions {
           || !(result instanceof Result.Saved || result instanceof Result.Superseded)) {
         continue;
       }
+      long uncertaintyMillis =
+          request instanceof Request.Dated dated ? dated.uncertaintyMillis() : 0;
       for (Request decision : listDecisions(AliasRouter.withFirstTime(request, result))) {
-        if (getDecidedAtMillis(decision) + MIN_AGE_MILLIS < submittedAtMillis
-            && findMerges(decision).hasOtherIds()) {
-          decisions.add(new Late(position, decision));
+        Late late = new Late(position, decision, uncertaintyMillis);
+        if (getDecidedAtMillis(decision) + uncertaintyMillis + MIN_AGE_MILLIS < submittedAtMillis
+            && findMerges(late).hasOtherIds()) {
+          decisions.add(late);
         }
       }
     }
@@ -107,8 +110,12 @@ final class LateDecisions {
         : ((Request.Withdrawal) decision).getDecidedAtMillis();
   }
 
-  private MergesAtTime findMerges(Request decision) {
-    return new MergesAtTime(index, decision.trackId(), getDecidedAtMillis(decision));
+  private MergesAtTime findMerges(Late late) {
+    return new MergesAtTime(
+        index,
+        late.decision().trackId(),
+        getDecidedAtMillis(late.decision()),
+        late.uncertaintyMillis());
   }
 
   void runDueTasks(long nowMillis) {
@@ -118,8 +125,12 @@ final class LateDecisions {
     List<Pending> checked = pendingBatches;
     pendingBatches = new ArrayList<>();
     for (Pending pending : checked) {
-      boolean isTimedOut = nowMillis >= pending.deadlineMillis();
-      if (isTimedOut || pending.decisions().stream().allMatch(late -> isShown(late, pending))) {
+      if (nowMillis >= pending.deadlineMillis()) {
+        pending
+            .decisions()
+            .forEach(late -> pending.results().set(late.resultIndex(), new Result.Unknown()));
+        pending.onResults().accept(pending.results());
+      } else if (pending.decisions().stream().allMatch(late -> isShown(late, pending))) {
         submitCopies(pending);
       } else {
         pendingBatches.add(pending);
@@ -137,21 +148,16 @@ final class LateDecisions {
         result instanceof Result.Saved saved
             ? saved.version()
             : ((Result.Superseded) result).version();
-    return (track == null || track.version() >= version)
-        && !findMerges(late.decision()).isChanging();
+    return (track == null || track.version() >= version) && !findMerges(late).isChanging();
   }
 
   private void submitCopies(Pending pending) {
-    List<Result> results = new ArrayList<>(pending.results());
+    List<Result> results = pending.results();
     List<Late> copies = new ArrayList<>();
     for (Late late : pending.decisions()) {
-      if (isShown(late, pending)) {
-        for (String trackId : findMerges(late.decision()).listSeparatedIds()) {
-          copies.add(
-              new Late(late.resultIndex(), AliasRequests.copyDecision(late.decision(), trackId)));
-        }
-      } else {
-        results.set(late.resultIndex(), new Result.Unknown());
+      for (String trackId : findMerges(late).listSeparatedIds()) {
+        copies.add(
+            new Late(late.resultIndex(), AliasRequests.copyDecision(late.decision(), trackId), 0));
       }
     }
     if (copies.isEmpty()) {

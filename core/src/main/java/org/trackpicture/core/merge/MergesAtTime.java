@@ -15,6 +15,7 @@ import org.trackpicture.core.track.TrackState;
 final class MergesAtTime {
   private final MergeIndex index;
   private final long timeMillis;
+  private final long uncertaintyMillis;
   private final SortedSet<String> trackIds = new TreeSet<>();
 
   /** The merges of that time that have lasted. */
@@ -23,10 +24,14 @@ final class MergesAtTime {
   private final String trackId;
   private boolean isChanging;
 
-  MergesAtTime(MergeIndex index, String trackId, long timeMillis) {
+  /**
+   * A merge counts only if it has lasted until {@code uncertaintyMillis} after {@code timeMillis}.
+   */
+  MergesAtTime(MergeIndex index, String trackId, long timeMillis, long uncertaintyMillis) {
     this.index = index;
     this.trackId = trackId;
     this.timeMillis = timeMillis;
+    this.uncertaintyMillis = uncertaintyMillis;
     trackIds.add(trackId);
     List<MergeState> copies = new ArrayList<>(listMerges(trackId));
     // A copy can concern two ids that only a later one connects with the track.
@@ -61,7 +66,9 @@ final class MergesAtTime {
     TrackState alias = index.findTrack(copy.aliasId());
     TrackFacts facts = alias == null ? TrackFacts.NONE : alias.attributes().facts().explicitFacts();
     MergeState own = MergedFacts.findCopy(facts, copy.moveMerge("", copy.aliasId()));
-    if (own == null || !MergedFacts.wasMergedAt(facts, own, timeMillis)) {
+    if (own == null
+        || !MergedFacts.wasMergedAt(facts, own, timeMillis)
+        || !MergedFacts.wasMergedAt(facts, own, timeMillis + uncertaintyMillis)) {
       return false;
     }
     if (own.isActive()) {

@@ -13,13 +13,13 @@ import org.trackpicture.lab.history.TrackHistory;
  */
 record Separations(CheckContext context, TrackHistory track, RoundingRule rounding) {
   /**
-   * Returns whether each of the {@code earlier} versions with a later position than {@code update}
-   * had it from an id that has left.
+   * Returns whether each of the {@code earlier} versions with a later position than {@code
+   * observedMillis} had it from an id that has left.
    */
-  boolean explainsFall(Collection<SavedUpdate> earlier, SavedUpdate update) {
+  boolean explainsFall(Collection<SavedUpdate> earlier, int observedMillis) {
     return earlier.stream()
         .filter(SavedUpdate::hasKnownPosition)
-        .filter(other -> other.getObservedMillis() > update.getObservedMillis())
+        .filter(other -> other.getObservedMillis() > observedMillis)
         .allMatch(other -> listAliases().anyMatch(alias -> hasTakenAlong(alias, other)));
   }
 

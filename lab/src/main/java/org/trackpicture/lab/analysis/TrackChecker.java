@@ -167,7 +167,8 @@ final class TrackChecker {
         Generations.getGeneration(previous.version())
             == Generations.getGeneration(update.version());
     if (update.getObservedMillis() < previous.getObservedMillis()) {
-      if (!separations.explainsFall(updatesByVersion.headMap(update.version()).values(), update)) {
+      if (!separations.explainsFall(
+          updatesByVersion.headMap(update.version()).values(), update.getObservedMillis())) {
         addViolation(update.savedMillis(), ViolationKind.OBSERVATION_WENT_BACK, detail);
       }
     } else if (update.getObservedMillis() == previous.getObservedMillis()
@@ -258,7 +259,7 @@ final class TrackChecker {
         return context.merges().canBeAlias(track.id());
       }
       if (update.hasKnownPosition() && update.getObservedMillis() != shown.observedMillis()) {
-        return separations.explainsFall(List.of(update), updatesByVersion.get(shown.version()))
+        return separations.explainsFall(List.of(update), shown.observedMillis())
             && update.getObservedMillis() > shown.observedMillis();
       }
     }
