@@ -43,6 +43,11 @@ final class Pacer {
     return balanceBytes >= (isUrgent ? -getUrgentCreditBytes() : 0);
   }
 
+  /** Returns the time until a datagram that is not urgent can be sent. */
+  double getWaitMillis() {
+    return balanceBytes >= 0 ? 0 : -balanceBytes / bytesPerMilli;
+  }
+
   /**
    * Heartbeats and acknowledgements are never withheld; the debt that they can cause is bounded.
    */

@@ -50,6 +50,8 @@ final class SegmentSender {
           Comparator.<Unacknowledged, Channel>comparing(entry -> entry.priority)
               .thenComparingLong(entry -> entry.segment.sequence()));
   private long nextSequence = 1;
+  private boolean wasPeerSilent;
+  private long silenceEndMillis = Long.MIN_VALUE;
   private long queuedBytes;
   private long unacknowledgedBytes;
   private long urgentPictureBytes;
@@ -121,10 +123,16 @@ final class SegmentSender {
     return !unacknowledged.isEmpty();
   }
 
+  void recordSilence(boolean isPeerSilent, long nowMillis) {
+    silenceEndMillis = wasPeerSilent && !isPeerSilent ? nowMillis : silenceEndMillis;
+    wasPeerSilent = isPeerSilent;
+  }
+
+  /** The segments of an outage that has ended count from its end, when they are sent again. */
   long getUnacknowledgedMillis(long nowMillis) {
     return unacknowledged.isEmpty()
         ? 0
-        : nowMillis - unacknowledged.firstEntry().getValue().firstSentMillis;
+        : nowMillis - Math.max(silenceEndMillis, unacknowledged.firstEntry().getValue().firstSentMillis);
   }
 
   long getFirstUnacknowledged() {
@@ -142,16 +150,13 @@ final class SegmentSender {
         : segmentCount < Segment.WINDOW_SIZE / 2 && unacknowledgedBytes < maxUnacknowledgedBytes;
   }
 
-  /**
-   * Cuts a segment from {@code priority} and lower channels. Control segments stay small: they are
-   * sent twice.
-   */
-  Segment createSegment(Channel priority, long nowMillis) {
+  /** Cuts a segment from the channels between {@code priority} and {@code lowest}. */
+  Segment createSegment(Channel priority, Channel lowest, long nowMillis) {
     long sequence = nextSequence++;
     ByteWriter payload = new ByteWriter();
     for (int index = priority.ordinal(); index < CHANNELS.length; index++) {
       boolean isPicture = CHANNELS[index] == Channel.PICTURE;
-      if (priority == Channel.CONTROL && index > 0 && !(isPicture && urgentPictureBytes > 0)) {
+      if (index > lowest.ordinal() && !(isPicture && urgentPictureBytes > 0)) {
         continue;
       }
       long previousByteCount = queues[index].getByteCount();

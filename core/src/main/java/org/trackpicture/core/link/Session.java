@@ -96,6 +96,7 @@ final class Session {
    * Retransmits the oldest segment if it is overdue. Its acknowledgement reveals any other loss.
    */
   void detectTimeout(long nowMillis) {
+    outbound.recordSilence(peer.detector.isSilent(), nowMillis);
     if (!outbound.hasUnacknowledged() || peer.detector.isSilent()) {
       return;
     }
@@ -118,7 +119,8 @@ final class Session {
   boolean transmitSegment(Channel priority, long nowMillis) {
     boolean isControl = priority == Channel.CONTROL;
     boolean isSilent = peer.detector.isSilent();
-    if ((isSilent && !isControl) || !isPacerOpen(isControl)) {
+    boolean isAheadOfShare = !isControl && canOvertakeShare(priority, nowMillis);
+    if ((isSilent && !isControl) || !(isAheadOfShare || isPacerOpen(isControl))) {
       return false;
     }
     Segment segment = isSilent ? null : outbound.pollLost(priority, nowMillis);
@@ -130,7 +132,8 @@ final class Session {
       if (outbound.getQueuedBytes(Channel.PICTURE) > 0) {
         composer.recordPictureSent(nowMillis);
       }
-      segment = outbound.createSegment(priority, nowMillis);
+      // Control segments stay small, because they are sent twice.
+      segment = outbound.createSegment(priority, isControl ? priority : isAheadOfShare ? Channel.REQUEST : Channel.PICTURE, nowMillis);
       transmitDatagram(segment, null, nowMillis);
       // A repair of this segment alone would be a third copy.
       if (!isRepeated(segment, priority)
@@ -216,6 +219,21 @@ final class Session {
         && (!peer.isSlow() || !peer.getAccessLink().isSlow())
         && !peer.detector.isSilent()
         && (!peer.isPathSlow() || segment.payload().length <= MAX_SLOW_REPEAT_BYTES);
+  }
+
+  /**
+   * In a small share of a radio's downlink, one picture datagram would delay each hop of a commit
+   * by most of a second. A few entries or requests take the place of a heartbeat or an acknowledgement, which is sent anyway.
+   */
+  private boolean canOvertakeShare(Channel priority, long nowMillis) {
+    return priority != Channel.PICTURE
+        && peer.isSlow()
+        && (isHeartbeatDue(nowMillis) || feedback.isAcknowledgementDue(nowMillis))
+        && peer.pacer.getWaitMillis() > getPackingIntervalMillis()
+        && peer.pacer.isOpen(true)
+        && peer.getAccessLink().isOpen(true)
+        && outbound.getQueuedBytes() - outbound.getQueuedBytes(Channel.PICTURE)
+            <= MAX_SLOW_REPEAT_BYTES;
   }
 
   private boolean isPacerOpen(boolean isUrgent) {

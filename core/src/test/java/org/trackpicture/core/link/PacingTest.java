@@ -43,6 +43,43 @@ class PacingTest {
   }
 
   @Test
+  void smallLogMessagesPassThePictureInASmallShareOfARadio() {
+    int senderCount = 12;
+    TestNetwork network =
+        new TestNetwork(1, LossRecovery.AUTOMATIC, Collections.nCopies(1 + senderCount, RADIO.withLoss(0)));
+    Node owner = network.getNode(1);
+    owner.links.setInterest(0, Interest.PAIR, true);
+    Runnable load = () -> network.nodes.stream().skip(1).forEach(node -> node.fillCapacity(0));
+    network.runFor(20_000, load);
+
+    for (int index = 0; index < 50; index++) {
+      owner.sendMessage(0, Channel.LOG, 30);
+      network.runFor(370, load);
+    }
+
+    List<TestNetwork.Delivery> deliveries = network.getNode(0).getDeliveries(Channel.LOG);
+    assertThat(TestNetwork.getDelayPercentile(deliveries, 0.9)).isLessThan(700);
+  }
+
+  @Test
+  void unacknowledgedTimeStartsAgainWhenAnOutageEnds() {
+    TestNetwork network = new TestNetwork(1, SATELLITE.withLoss(0), RADIO.withLoss(0));
+    LinkLayer links = network.getNode(0).links;
+    network.monitorAll(Interest.PAIR);
+    network.runFor(3_000);
+    network.isolatePost(1);
+    network.getNode(0).sendMessage(1, Channel.LOG, 30);
+    network.runFor(10_000);
+    assertThat(links.getUnacknowledgedMillis(1)).isGreaterThan(9_000);
+
+    network.healAll();
+    network.runUntil(1_000, () -> links.isHeard(1));
+    network.runFor(100);
+
+    assertThat(links.getUnacknowledgedMillis(1)).isBetween(1L, 200L);
+  }
+
+  @Test
   void urgentPictureMessagePassesAFullUplinkAndKeepsItsOrder() {
     TestNetwork network = new TestNetwork(1, SATELLITE.withLoss(0), RADIO.withLoss(0));
     Node radio = network.getNode(1);
