@@ -162,12 +162,12 @@ public final class PlacementPolicy {
 
   /**
    * Radios that are a quorum must continue without the fast posts. If each were left alone in its
-   * groups, the copies and the votes of all shards would fill their links at once.
+   * groups, the copies and the votes of all shards would fill their links at once. A shard that is too busy for a radio as its first standby still gets one as its second.
    */
   private boolean needsRadio(int[] groupIds, int roleIndex) {
     boolean hasRadioOwner = posts.get(groupIds[0]).radio();
     return state.radiosAreQuorum()
-        && (roleIndex == 1 ? !hasRadioOwner : hasRadioOwner != posts.get(groupIds[1]).radio());
+        && !(hasRadioOwner && (roleIndex == 1 || posts.get(groupIds[1]).radio()));
   }
 
   /** Returns the same plan for the same {@code state}, on every post. */
@@ -396,8 +396,10 @@ public final class PlacementPolicy {
     boolean isHolder = postId == groups[shard][0];
     double share = load.getOwnedShare(postId, demand.getWeight());
     double linkUse = load.getBaseLinkUse(postId, load.getRoleKbps(demand, postId, 0));
+    // The standbys are the radios of this relay, and they take all its shards if it is lost.
+    boolean burdensRadios = state.radiosAreQuorum() && !posts.get(postId).radio();
     double discountMillis =
-        posts.get(postId).radio() ? RADIO_PAIR_DISCOUNT_MILLIS : OWNER_DISCOUNT_MILLIS;
+        posts.get(postId).radio() || burdensRadios ? RADIO_PAIR_DISCOUNT_MILLIS : OWNER_DISCOUNT_MILLIS;
     // All posts must agree on a first owner, and they see a post become stable at different times.
     boolean isFirstOwner = demand.ownerId() == NO_POST;
     return new Choice(
@@ -408,6 +410,7 @@ public final class PlacementPolicy {
             + Violation.LINK_CLASS.weighIf(posts.get(postId).radio()),
         getLatencyCost(postId, minDelayMillis)
             + getLoadPrice(postId, linkUse, groups[shard].length * share)
+            + (burdensRadios ? FULL_RADIO_PRICE_MILLIS * share : 0)
             - (isHolder ? discountMillis : 0));
   }
 

@@ -9,7 +9,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.placement.PlannedCluster.Post;
 import org.trackpicture.core.placement.PlannedCluster.Shard;
-import org.trackpicture.testing.ExpectedFailure;
 
 class SecondStandbyTest {
   private static List<Integer> getGroup(Shard shard) {
@@ -84,7 +83,6 @@ class SecondStandbyTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "busy-shard-has-no-radio", message = "radios in the group")
   void shardThatIsTooBusyForARadioAsItsFirstStandbyKeepsOneIfRadiosAreAQuorum() {
     PlannedCluster cluster = new PlannedCluster();
     cluster.standbyCount = 2;
@@ -98,6 +96,20 @@ class SecondStandbyTest {
         .map(postId -> cluster.posts.get(postId).isRadio())
         .as("radios in the group")
         .containsExactly(false, false, true);
+  }
+
+  @Test
+  void fastPostsShareThePoolEvenlyIfTheirRadiosAreAQuorum() {
+    PlannedCluster cluster = new PlannedCluster();
+    cluster.standbyCount = 2;
+    cluster.addFastPosts(1, 250);
+    cluster.addFastPosts(3, 300);
+    IntStream.range(0, 16).forEach(unused -> cluster.addRadio());
+    IntStream.range(0, 16).forEach(unused -> cluster.addPoolShard(30));
+
+    cluster.applyPlan();
+
+    assertThat(cluster.shards).filteredOn(shard -> shard.ownerId == 0).hasSizeBetween(4, 5);
   }
 
   @Test
