@@ -1,6 +1,6 @@
 # A cluster of mostly radios stalls shards under jamming and partitions
 
-K50. Found by the project's own fault tests. Partly fixed.
+K50 and R35. Found by the project's own fault tests. The partition and its end are fixed; [the jam](#the-jam-still-open) is open.
 
 **How it shows.** `radio-brigade` on real posts had 24 stalls of up to 21.7 s, when radios fell to 64 kbit/s with 30% loss and
 when the satellite posts were cut off.
@@ -129,3 +129,20 @@ because its segments from the partition are unacknowledged. Those wait behind th
 three shards over one radio uplink. The slowest spends 0.9 s on suspicion, 1.4 s on the copy and 0.55 s on the vote. Its ingress
 learns the grant 0.75 s later, the retries arrive after 0.35 s, and their save takes 1.15 s. Pacing the backlog without regard to the
 link's queue gives the same 5,083 ms.
+
+## The partition and its end, fixed
+
+[The traces](time-quorum.md) give the causes, the changes and the figures. `RadioBrigadeReturnTest` passes, and now also covers the first moves.
+
+## The jam, still open
+
+A fast post needs 2.2 to 4.4 s to see a loss of 30%, because its estimate averages 64 datagrams. The takeover then takes 2 s. Until the seal, the repairs keep the group saving the radio's own reports.
+Another post's report takes a path without repairs, and times out if it was sent within about a second of the jam's start. Those shards get one report of another post every few seconds, so the checker counts
+the time until the next one is saved: 6.8 and 7.9 s with seed 2. The report itself was saved in one of these cases, and only its result was late.
+
+If the jammed radio held the first ballot, its removal also took a prepare phase. A fast member now runs that at half of the loss. With 3 fast posts and 9 radios, the longest stall of eight seeds
+fell from 5.9 to 5.0 s, and their mean from 4.6 to 4.0 s. The slowest group had two jammed members, and removed them one after the other.
+
+A lower threshold of loss was not tried again. A full downlink already causes wrong verdicts at the present one, and a cluster whose radios all lose 12% would move every role to the fast posts.
+
+**Test.** `RadioPartitionTest.reportsForTheShardsOfJammedRadiosAreSaved` is an expected failure.

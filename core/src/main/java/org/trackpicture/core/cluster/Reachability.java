@@ -205,15 +205,28 @@ public final class Reachability {
           previous != null
               && !beacon.monitoring()
               && (previous.monitoring() || !isNeighbour(peerId));
-      if ((isWithdrawal || heardNeighbours.get(peerId))
-          && !beacon.equals(previous)
-          && (sendsChanges || previous == null)) {
+      // A radio that has lost its relay replaces no partner before a new hub has answered this.
+      boolean isNewHub =
+          beacon.monitoring()
+              && (previous == null || !previous.monitoring())
+              && !hearsRelay
+              && announcements.isRadio(localPost.getPostId())
+              && announcements.isRadio(peerId);
+      if (isNewHub
+          || ((isWithdrawal || heardNeighbours.get(peerId))
+              && !beacon.equals(previous)
+              && (sendsChanges || previous == null || gainsQuorum(previous, beacon)))) {
         nextBeaconsMillis =
             Math.max(nextBeaconsMillis, nowMillis) + BEACON_SPACING_BITS / links.getMeasuredKbps();
         sentBeacons.put(peerId, beacon);
         messenger.sendToMember(peerId, beacon);
       }
     }
+  }
+
+  /** The receiver's takeovers can wait for this change, so it is not paced. */
+  private boolean gainsQuorum(Beacon previous, Beacon beacon) {
+    return isQuorum(beacon.twoHops()) && !isQuorum(previous.twoHops());
   }
 
   private BitSet expandNeighbours(IntPredicate isIncluded, Function<Beacon, BitSet> getHeardPosts) {

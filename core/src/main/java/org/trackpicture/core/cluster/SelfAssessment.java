@@ -203,6 +203,15 @@ public final class SelfAssessment {
 
   /** Returns whether the path between a radio and a fast post loses too much to carry a role. */
   boolean isRadioPathJammed(int peerId) {
+    return exceedsRadioLoss(peerId, JAMMED_LOSS_FRACTION);
+  }
+
+  /** Returns whether that path has half of such a loss, which precedes it by about a second. */
+  public boolean mayRadioPathBeJammed(int peerId) {
+    return exceedsRadioLoss(peerId, JAMMED_LOSS_FRACTION / 2);
+  }
+
+  private boolean exceedsRadioLoss(int peerId, double lossFraction) {
     PathMeasurement path = links.getPathMeasurement(peerId);
     int radioId = announcements.isRadio(peerId) ? peerId : localPost.getPostId();
     // The loss after the fall of a fast link ends with the new rate estimate.
@@ -217,7 +226,7 @@ public final class SelfAssessment {
         Math.min(
             getQueueMillis(peerId) / (FULL_QUEUE_MILLIS + 1),
             localPost.getRoster().hasRadioQuorum() ? 2 : 1);
-    return path.lossFraction() > JAMMED_LOSS_FRACTION / (1 + Math.max(0, queueStepCount));
+    return path.lossFraction() > lossFraction / (1 + Math.max(0, queueStepCount));
   }
 
   /** Returns whether the fast link of {@code peerId} has a queue, which most other paths lack. */

@@ -48,6 +48,7 @@ public final class Consensus {
   private final StateMerge stateMerge;
   private final DecisionRouter router;
   private final RosterSurvey rosterSurvey;
+  private final Consumer<Decree> acceptanceListener;
   private final Interval digestInterval = new Interval();
   private final Interval mergeInterval = new Interval();
 
@@ -81,6 +82,7 @@ public final class Consensus {
     this.localPost = localPost;
     this.membership = membership;
     this.grants = grants;
+    this.acceptanceListener = acceptanceListener;
     voterLog = new VoterLog(clock, recordLog);
     router = new DecisionRouter(messenger, localPost, membership);
     learner =
@@ -242,6 +244,11 @@ public final class Consensus {
     return localPost.getPeerIds().stream()
         .filter(peerId -> learner.hasConflictingGrant(peerId) && membership.isReachable(peerId))
         .toList();
+  }
+
+  /** Passes {@code proposal} to the acceptance listener ahead of its vote. */
+  public void reportProposal(Grant proposal) {
+    acceptanceListener.accept(Decree.fromGrant(proposal));
   }
 
   /** Learns {@code grant}, which another post has reported as decided. */

@@ -31,14 +31,13 @@ final class DecisionRouter {
     List<Integer> memberIds = decision.toGrant().getMemberIds();
     List<Integer> previousIds = previous == null ? List.of() : previous.toGrant().getMemberIds();
     boolean isRadio = membership.isRadio(localPost.getPostId());
-    // Such a group follows the loss of the fast posts, which look like relays for seconds more.
-    boolean hasOnlyRadios = memberIds.stream().allMatch(membership::isRadio);
+    boolean hasOnlyRadios = hasOnlyRadios(decision);
     for (int peerId : localPost.getPeerIds()) {
       if (memberIds.contains(peerId)
           || previousIds.contains(peerId)
           || (!isRadio && !membership.isRadio(peerId))) {
         messenger.sendToMember(peerId, decision);
-      } else if (isRadio && (hasOnlyRadios || !isRelayed(peerId))) {
+      } else if (hasOnlyRadios || (isRadio && !isRelayed(peerId))) {
         // These copies must not delay the start of the epoch on this radio's uplink.
         messenger.sendDeferredMessage(peerId, decision);
       }
@@ -50,7 +49,9 @@ final class DecisionRouter {
    * hub while they have none.
    */
   void relayDecision(Decree decision) {
-    if (decision.register() != Decree.ROSTER_REGISTER && localPost.isActive()) {
+    if (decision.register() != Decree.ROSTER_REGISTER
+        && localPost.isActive()
+        && !hasOnlyRadios(decision)) {
       for (int peerId : localPost.getPeerIds()) {
         if (membership.getRelayId(peerId) == localPost.getPostId()
             || (isFastHubOf(peerId) && !isRelayed(peerId))) {
@@ -58,6 +59,14 @@ final class DecisionRouter {
         }
       }
     }
+  }
+
+  /**
+   * Such a group follows the loss of the fast posts, which look like relays for seconds more. Its
+   * proposer tells every radio, so the fast posts need not repeat it when they return.
+   */
+  private boolean hasOnlyRadios(Decree decision) {
+    return decision.toGrant().getMemberIds().stream().allMatch(membership::isRadio);
   }
 
   private boolean isFastHubOf(int peerId) {

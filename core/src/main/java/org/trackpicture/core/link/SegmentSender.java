@@ -132,7 +132,8 @@ final class SegmentSender {
   long getUnacknowledgedMillis(long nowMillis) {
     return unacknowledged.isEmpty()
         ? 0
-        : nowMillis - Math.max(silenceEndMillis, unacknowledged.firstEntry().getValue().firstSentMillis);
+        : nowMillis
+            - Math.max(silenceEndMillis, unacknowledged.firstEntry().getValue().firstSentMillis);
   }
 
   long getFirstUnacknowledged() {

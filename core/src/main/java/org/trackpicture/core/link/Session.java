@@ -133,7 +133,11 @@ final class Session {
         composer.recordPictureSent(nowMillis);
       }
       // Control segments stay small, because they are sent twice.
-      segment = outbound.createSegment(priority, isControl ? priority : isAheadOfShare ? Channel.REQUEST : Channel.PICTURE, nowMillis);
+      segment =
+          outbound.createSegment(
+              priority,
+              isControl ? priority : isAheadOfShare ? Channel.REQUEST : Channel.PICTURE,
+              nowMillis);
       transmitDatagram(segment, null, nowMillis);
       // A repair of this segment alone would be a third copy.
       if (!isRepeated(segment, priority)
@@ -223,7 +227,8 @@ final class Session {
 
   /**
    * In a small share of a radio's downlink, one picture datagram would delay each hop of a commit
-   * by most of a second. A few entries or requests take the place of a heartbeat or an acknowledgement, which is sent anyway.
+   * by most of a second. A few entries or requests take the place of a heartbeat or an
+   * acknowledgement, which is sent anyway.
    */
   private boolean canOvertakeShare(Channel priority, long nowMillis) {
     return priority != Channel.PICTURE

@@ -194,6 +194,21 @@ final class GrantProposer {
             receiver ->
                 messenger.sendToMember(
                     receiver.postId(), new ProposalNotice(proposal, receiver.equals(delegate))));
+    // The voters hear of it two hops later, when a request that they have repeated here is too old.
+    if (newDelegate != null
+        && membership.isRadio(membership.getLocalPostId())
+        && membership.getRoster().hasRadioQuorum()
+        && proposal.reason() == Grant.Reason.HANDOFF
+        && !proposal.owner().equals(getGrant().owner())) {
+      membership.getPeerIds().stream()
+          .filter(
+              peerId ->
+                  !membership.isRadio(peerId)
+                      && links.isHeard(peerId)
+                      && !proposal.getMemberIds().contains(peerId)
+                      && peerId != newDelegate.postId())
+          .forEach(peerId -> messenger.sendToMember(peerId, new ProposalNotice(proposal, false)));
+    }
   }
 
   /** A delegate tells the named posts of its vote. One that lacks processor time is still heard. */
@@ -233,13 +248,31 @@ final class GrantProposer {
     if (notice.proposal().epoch() != getNextEpoch()) {
       return;
     }
+    Incarnation local = membership.getLocalIncarnation();
+    if (!notice.isDelegated() && !notice.proposal().getMemberIds().contains(local.postId())) {
+      consensus.reportProposal(notice.proposal());
+      return;
+    }
     foreignProposal = notice;
     foreignProposalMillis = clock.getMonotonicMillis();
-    Incarnation local = membership.getLocalIncarnation();
     if (notice.isDelegated()
         && notice.proposal().getMembers().contains(local)
         && !getGrant().getMembers().contains(local)) {
       runVote(notice.proposal());
+    }
+  }
+
+  /**
+   * Runs the vote of a lost group, if its last proposal adds this post. Such a proposal is final,
+   * so this is as safe as its delegation. A recovery is left to the post that has found its log.
+   */
+  void completeAbandonedVote() {
+    Grant proposal = foreignProposal == null ? null : foreignProposal.proposal();
+    if (proposal != null
+        && proposal.generation() == getGrant().generation()
+        && proposal.getMembers().contains(membership.getLocalIncarnation())
+        && getGrant().getMembers().stream().noneMatch(membership::isAlive)) {
+      runVote(proposal);
     }
   }
 

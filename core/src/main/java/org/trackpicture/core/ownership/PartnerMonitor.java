@@ -17,6 +17,7 @@ import org.trackpicture.core.host.Network;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.link.PathMeasurement;
 
 /**
  * Gives each partner of this post's groups a {@link Verdict}. A post that hears no quorum is
@@ -47,6 +48,9 @@ final class PartnerMonitor {
 
   /** Other posts must have been heard this shortly before a suspicion began, or later. */
   private static final long QUORUM_FRESHNESS_MILLIS = 2 * OUTAGE_SPREAD_MILLIS;
+
+  /** A few full datagrams at a radio's rate. */
+  private static final long MAX_QUEUE_MILLIS = 150;
 
   private static final long NEVER = Long.MAX_VALUE;
   private static final int PARTITION_PARTNER_COUNT = 3;
@@ -92,8 +96,9 @@ final class PartnerMonitor {
   void refreshPartners() {
     long nowMillis = clock.getMonotonicMillis();
     long sinceMillis = nowMillis - OUTAGE_SPREAD_MILLIS - TimeBase.REFRESH_INTERVAL_MILLIS;
-    if (localPost.getPeerIds().stream()
-        .allMatch(peerId -> links.getLastHeardMillis(peerId) < sinceMillis)) {
+    if (!membership.hasQuorumContact()
+        || localPost.getPeerIds().stream()
+            .allMatch(peerId -> links.getLastHeardMillis(peerId) < sinceMillis)) {
       outageAtMillis = nowMillis;
     }
     for (int peerId = partnerIds.nextSetBit(0);
@@ -213,6 +218,13 @@ final class PartnerMonitor {
                         && !links.isSilent(postId))
         && links.getQueuedBytes(slowId, Channel.LOG) > membership.getPathBytesPerSecond(slowId)
         && links.getQueuedBytes(otherId, Channel.LOG) <= Network.MAX_DATAGRAM_BYTES;
+  }
+
+  /** Returns whether datagrams wait in a modem's queue between this post and {@code partnerId}. */
+  boolean isPathQueued(int partnerId) {
+    PathMeasurement path = links.getPathMeasurement(partnerId);
+    return path != null
+        && links.getRoundTripMillis(partnerId) - path.minRoundTripMillis() > MAX_QUEUE_MILLIS;
   }
 
   /** Returns whether {@code partner} is heard, but cannot do its work through its own fault. */

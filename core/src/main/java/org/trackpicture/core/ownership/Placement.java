@@ -38,6 +38,7 @@ final class Placement {
   private final PlacementPlanner planner;
   private final IntSupplier relayPredictor;
   private final IntToLongFunction watermarkByShard;
+  private final RadioMovePacer radioMovePacer;
   private long nextMoveMillis;
 
   Placement(
@@ -56,6 +57,7 @@ final class Placement {
     this.membership = membership;
     this.partnerMonitor = partnerMonitor;
     planner = membership.getPlanner();
+    radioMovePacer = new RadioMovePacer(clock, membership, partnerMonitor);
   }
 
   /** Returns the best available standbys for an epoch of which this post is the owner. */
@@ -71,6 +73,19 @@ final class Placement {
    * @param isInstalled whether every standby of {@code grant} has given notice
    */
   List<Integer> selectNextGroup(Grant grant, boolean isInstalled) {
+    List<Integer> groupIds = findNextGroup(grant, isInstalled);
+    if (groupIds.isEmpty()) {
+      radioMovePacer.cancelMove(grant.shard());
+    } else if (!radioMovePacer.tryStartMove(grant, groupIds)) {
+      return List.of();
+    } else if (groupIds.get(0) == membership.getLocalPostId()
+        || !shouldLeaveRadio(groupIds.get(0))) {
+      nextMoveMillis = clock.getMonotonicMillis() + MOVE_INTERVAL_MILLIS;
+    }
+    return groupIds;
+  }
+
+  private List<Integer> findNextGroup(Grant grant, boolean isInstalled) {
     int localId = membership.getLocalPostId();
     boolean isDraining = grant.getMemberIds().stream().anyMatch(membership::isDraining);
     // After a forced recovery, only a commit shows that the standbys hold the log.
@@ -128,7 +143,6 @@ final class Placement {
         || hasCutPath(groupIds)) {
       return List.of();
     }
-    nextMoveMillis = clock.getMonotonicMillis() + MOVE_INTERVAL_MILLIS;
     return groupIds;
   }
 

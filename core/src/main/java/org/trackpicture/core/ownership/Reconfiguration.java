@@ -27,7 +27,8 @@ import org.trackpicture.core.ownership.PartnerMonitor.Verdict;
  *
  * <ul>
  *   <li>{@code ACTIVE} to {@code PROPOSED}: a member has failed, or a stream has ended, and another
- *       member is healthy. Or the plan only exchanges roles.
+ *       member is healthy. Or the plan only exchanges roles. Or this candidate's group was lost
+ *       during the vote.
  *   <li>{@code ACTIVE} to {@code COPYING}: no other member is healthy, or the plan adds a post.
  *   <li>{@code ACTIVE} to {@code SEALED}: this standby has lost entries, or {@link ShardRecovery}
  *       has found the log of a group without a running member.
@@ -81,6 +82,7 @@ final class Reconfiguration {
   private long localFastMillis = Long.MIN_VALUE;
   private boolean hadFastOwner;
   private boolean hasFailure;
+  private boolean hasTakenBallot;
   private long retryMillis = Long.MIN_VALUE;
   private long ballotHeldMillis;
 
@@ -235,6 +237,7 @@ final class Reconfiguration {
       proposer.expireProposal();
       if (worst == Verdict.HEALTHY) {
         regainBallot();
+        takeBallotFromJammedRadio();
       }
     } else if (worst == Verdict.SUSPECT
         && !membership.getSelfAssessment().isOverloaded()
@@ -451,6 +454,9 @@ final class Reconfiguration {
       return;
     }
     recovery.runDueTasks();
+    if (getState() == State.ACTIVE) {
+      proposer.completeAbandonedVote();
+    }
     if (getState() == State.ACTIVE
         && !hasFailure
         && plannedIds.isEmpty()
@@ -511,6 +517,22 @@ final class Reconfiguration {
   /** A radio that has no candidate yet will probably find a faster runner. */
   private boolean prepareVote(Incarnation runner) {
     return (copies.isEmpty() && isRadioNearFastPosts()) || proposer.prepareVote(runner);
+  }
+
+  /**
+   * The removal of a radio that holds the ballot takes two phases, so a fast member runs the first
+   * on early evidence. It does so once, or the two would keep taking the ballot from each other.
+   */
+  private void takeBallotFromJammedRadio() {
+    Incarnation holder = consensus.getBallotHolder(grant);
+    if (!hasTakenBallot
+        && !membership.isRadio(local.postId())
+        && partners.contains(holder)
+        && membership.getRoster().hasRadioQuorum()
+        && membership.getSelfAssessment().mayRadioPathBeJammed(holder.postId())) {
+      hasTakenBallot = true;
+      prepareVote(local);
+    }
   }
 
   /** A false suspicion leaves the highest ballot with a member whose loss would need two phases. */

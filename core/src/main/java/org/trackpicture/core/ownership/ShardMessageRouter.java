@@ -1,5 +1,8 @@
 package org.trackpicture.core.ownership;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.consensus.Consensus;
@@ -36,6 +39,9 @@ final class ShardMessageRouter {
   private final Consensus consensus;
   private final IntFunction<ShardMember> members;
 
+  /** By peer and shard, the last grant that answered a stale message of the present session. */
+  private final Map<Integer, Map<Integer, Integer>> sentEpochsByPeer = new HashMap<>();
+
   ShardMessageRouter(
       Counters counters, Messenger messenger, Consensus consensus, Ownership ownership) {
     this.counters = counters;
@@ -60,6 +66,7 @@ final class ShardMessageRouter {
     addRoute(LogSummary.class, recoveries, ShardRecovery::onSummary);
     addRoute(ReplicaQuery.class, recoveries, ShardRecovery::onReplicaQuery);
     addRoute(ReplicaAnswer.class, recoveries, ShardRecovery::onReplicaAnswer);
+    messenger.subscribeToSessionResets(sentEpochsByPeer::remove);
     messenger.subscribeToSessionResets(ownership::onSessionReset);
   }
 
@@ -92,7 +99,11 @@ final class ShardMessageRouter {
     Grant grant = members.apply(shard).getGrant();
     if (grant != null && epoch < grant.epoch()) {
       counters.incrementCounter("stale_epoch_rejections");
-      messenger.sendToMember(senderId, Decree.fromGrant(grant));
+      Map<Integer, Integer> sentEpochs =
+          sentEpochsByPeer.computeIfAbsent(senderId, id -> new HashMap<>());
+      if (!Objects.equals(sentEpochs.put(shard, grant.epoch()), grant.epoch())) {
+        messenger.sendToMember(senderId, Decree.fromGrant(grant));
+      }
     }
     return grant != null && epoch == grant.epoch();
   }

@@ -162,7 +162,8 @@ public final class PlacementPolicy {
 
   /**
    * Radios that are a quorum must continue without the fast posts. If each were left alone in its
-   * groups, the copies and the votes of all shards would fill their links at once. A shard that is too busy for a radio as its first standby still gets one as its second.
+   * groups, the copies and the votes of all shards would fill their links at once. A shard that is
+   * too busy for a radio as its first standby still gets one as its second.
    */
   private boolean needsRadio(int[] groupIds, int roleIndex) {
     boolean hasRadioOwner = posts.get(groupIds[0]).radio();
@@ -399,7 +400,9 @@ public final class PlacementPolicy {
     // The standbys are the radios of this relay, and they take all its shards if it is lost.
     boolean burdensRadios = state.radiosAreQuorum() && !posts.get(postId).radio();
     double discountMillis =
-        posts.get(postId).radio() || burdensRadios ? RADIO_PAIR_DISCOUNT_MILLIS : OWNER_DISCOUNT_MILLIS;
+        posts.get(postId).radio() || burdensRadios
+            ? RADIO_PAIR_DISCOUNT_MILLIS
+            : OWNER_DISCOUNT_MILLIS;
     // All posts must agree on a first owner, and they see a post become stable at different times.
     boolean isFirstOwner = demand.ownerId() == NO_POST;
     return new Choice(

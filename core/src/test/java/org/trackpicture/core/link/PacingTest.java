@@ -46,7 +46,8 @@ class PacingTest {
   void smallLogMessagesPassThePictureInASmallShareOfARadio() {
     int senderCount = 12;
     TestNetwork network =
-        new TestNetwork(1, LossRecovery.AUTOMATIC, Collections.nCopies(1 + senderCount, RADIO.withLoss(0)));
+        new TestNetwork(
+            1, LossRecovery.AUTOMATIC, Collections.nCopies(1 + senderCount, RADIO.withLoss(0)));
     Node owner = network.getNode(1);
     owner.links.setInterest(0, Interest.PAIR, true);
     Runnable load = () -> network.nodes.stream().skip(1).forEach(node -> node.fillCapacity(0));

@@ -65,7 +65,6 @@ class GroupRepairTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "abandoned-vote", message = "time of the last unsaved report")
   void proposedStandbyFinishesTheVoteOfItsLostOwner() {
     ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
     long version = script.saveReport(script.owner).version();

@@ -14,17 +14,15 @@ import org.trackpicture.lab.report.RunResult;
 import org.trackpicture.lab.scenario.Figure;
 import org.trackpicture.lab.scenario.Scenario;
 import org.trackpicture.lab.scenario.ScheduledFault;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Continues the partition that passes in {@link RadioBrigadeTest} beyond its end. */
 class RadioBrigadeReturnTest {
   private static final int WARMUP_MILLIS = 25_000;
   private static final int PARTITION_DELAY_MILLIS = 1_000;
   private static final long PARTITION_MILLIS = 8_000;
-  private static final long RETURN_MILLIS = 7_000;
+  private static final long RETURN_MILLIS = 18_000;
 
   @Test
-  @ExpectedFailure(bug = "radio-majority-stalls", message = "stall in ms")
   void shardsContinueInTimeWhenTheFastPostsReturn(@TempDir Path directory)
       throws IOException, InterruptedException {
     Scenario brigade = Scenario.loadFile(Path.of("../scenarios/radio-brigade.toml"), 2L);

@@ -2,6 +2,7 @@ package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,9 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Result;
 import org.trackpicture.lab.history.Limits;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Radios that lose all fast posts at once. All times are simulated. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -134,6 +137,53 @@ class RadioPartitionTest {
     assertThat(loaded.getGrants())
         .extracting(grant -> grant.standby().postId())
         .doesNotContain(0, 1, 2, 3, 4);
+  }
+
+  @Test
+  void returningFastPostsGetTheirRolesInTurn() {
+    LoadedCluster loaded = startCluster(3, 9, 1_000, 200);
+    isolateRadios(loaded);
+    loaded.runForMillis(10_000);
+    List<Grant> radioGrants = loaded.getGrants();
+
+    loaded.cluster.network.removeAllCuts();
+    loaded.cluster.scheduler.runUntil(() -> !loaded.getGrants().equals(radioGrants), 100, 30_000);
+    loaded.runForMillis(2_000);
+
+    assertThat(loaded.getGrants())
+        .filteredOn(radioGrants::contains)
+        .as("shards that wait 2 s after the first move")
+        .hasSizeGreaterThan(radioGrants.size() / 4);
+    loaded.runForMillis(30_000);
+    assertThat(loaded.getGrants()).allMatch(grant -> Collections.min(grant.getMemberIds()) < 3);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "radio-majority-stalls", message = "results at a healthy radio")
+  void reportsForTheShardsOfJammedRadiosAreSaved() {
+    LoadedCluster loaded =
+        LoadedClusters.startCluster(
+            LoadedClusters.createLinks(LinkClass.LONG_SATELLITE, 3, 9), 200, 1);
+    List<Machine> machines = loaded.cluster.getMachines();
+    machines
+        .subList(3, 6)
+        .forEach(radio -> radio.setLinkClass(new LinkClass("jammed", 64, 80, 0.3)));
+    Workload workload = new Workload(loaded.cluster);
+    List<Submission> probes = new ArrayList<>();
+
+    for (int round = 0; round < 10; round++) {
+      for (int shard = 0; shard < loaded.cluster.getShardCount(); shard++) {
+        probes.add(workload.submitReport(machines.get(11), workload.getProbeTrackId(shard)));
+      }
+      loaded.runForMillis(400);
+    }
+    loaded.runForMillis(ResultWithinDeadline.DEADLINE_MILLIS);
+
+    assertThat(probes)
+        .as("results at a healthy radio")
+        .noneMatch(
+            probe ->
+                probe.result instanceof Result.Refused || probe.result instanceof Result.Unknown);
   }
 
   @Test
