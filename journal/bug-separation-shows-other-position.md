@@ -13,4 +13,6 @@ was stored as the primary's.
 
 **Fix.** The alias returns at the latest position that its tombstone has for the remaining ids. A stored position counts for the id whose field holds it, and a new merge stores the kept one as the primary's.
 
+`MergeRaceTest -Dmodel.first=56202` found a third case: an outdated copy gave an id a second primary, whose separation took the id's position along. Only an id's newest merge counts for that now.
+
 **Tests.** `MergedIdsTest.separatedAliasNeverReturnsAtThePositionOfItsOwnFormerAlias` and `primaryLeavesThePositionOfAReusedIdThatWasMergedAgain`.

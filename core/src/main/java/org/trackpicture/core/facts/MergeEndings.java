@@ -27,10 +27,11 @@ final class MergeEndings {
             SharedDecisions.selectFederatedValues(facts, List.of(""))
                 .selectSince(MergedFacts.getMergedAtMillis(facts, ended.aliasId())));
     Position shown = Objects.requireNonNull(facts.position());
+    Predicate<String> takesPosition = id -> MergeTree.dependsOn(facts, id, ended);
     Position own =
         IdPositions.findLatest(
-            facts, isLeaving.negate().and(id -> MergedFacts.isMerged(facts, id)));
-    return own != null && isLeaving.test(IdPositions.getTrackId(facts, shown))
+            facts, takesPosition.negate().and(id -> MergedFacts.isMerged(facts, id)));
+    return own != null && takesPosition.test(IdPositions.getTrackId(facts, shown))
         ? separated.withPosition(own)
         : separated;
   }

@@ -154,7 +154,8 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
   }
 
   private TrackFacts joinAtPrimary(
-      Request.MergeStep step, TrackState held, TrackFacts heldFacts, long nowMillis) {
+      Request.MergeStep transfer, TrackState held, TrackFacts heldFacts, long nowMillis) {
+    Request.MergeStep step = MergedFacts.removeSeparated(transfer, heldFacts);
     MergeState merge = step.merge();
     MergeState copy = MergedFacts.findCopy(heldFacts, merge);
     TrackFacts facts = heldFacts;

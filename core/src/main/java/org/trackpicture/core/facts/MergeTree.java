@@ -1,4 +1,5 @@
 package org.trackpicture.core.facts;
+import java.util.Comparator;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,20 @@ final class MergeTree {
   /** Returns whether {@code trackId} is {@code rootId}, or is merged into it. */
   static boolean isInSubtree(TrackFacts facts, String trackId, String rootId) {
     return MergedFacts.leadsTo(facts, trackId, rootId, MergeState::isActive);
+  }
+
+  /**
+   * Returns whether {@code link} connects {@code trackId} with the root. An outdated copy can give
+   * an id a second primary, so only its newest merge counts.
+   */
+  static boolean dependsOn(TrackFacts facts, String trackId, MergeState link) {
+    return !trackId.isEmpty()
+        && facts.merges().stream()
+            .filter(merge -> merge.isActive() && merge.aliasId().equals(trackId))
+            .filter(merge -> MergedFacts.isMerged(facts, merge.primaryId()))
+            .max(Comparator.comparingLong(MergeState::startedAtMillis))
+            .filter(merge -> merge.hasIdsOf(link) || dependsOn(facts, merge.primaryId(), link))
+            .isPresent();
   }
 
   /** Returns the merges that connect two ids of {@link #getIds}. */

@@ -142,6 +142,25 @@ public final class MergedFacts {
             .toList());
   }
 
+  /**
+   * The tombstone of an alias keeps the facts of its own aliases that have left {@code primary}
+   * since. A repeated {@code transfer} must not add them to an id that was merged again.
+   */
+  static Request.MergeStep removeSeparated(Request.MergeStep transfer, TrackFacts primary) {
+    TrackFacts facts = transfer.facts();
+    Predicate<MergeState> holdsFacts =
+        merge -> {
+          MergeState copy = findCopy(primary, merge);
+          return (copy == null ? merge : merge.joinMerge(copy)).holdsFacts();
+        };
+    return facts.merges().stream().allMatch(holdsFacts)
+        ? transfer
+        : new Request.MergeStep(
+            transfer.trackId(),
+            transfer.merge(),
+            selectFacts(facts, id -> leadsTo(facts, id, transfer.merge().aliasId(), holdsFacts)));
+  }
+
   /** Returns the step that gives {@code primaryId} the {@code merge} of {@code alias}. */
   public static Request.MergeStep createTransfer(
       TrackState alias, MergeState merge, String primaryId, ClusterSettings settings) {

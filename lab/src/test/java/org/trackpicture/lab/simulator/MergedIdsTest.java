@@ -422,6 +422,27 @@ class MergedIdsTest {
   }
 
   @Test
+  void repeatedTransferOfATombstoneRestoresNoLabelOfAnEarlierObject() {
+    String innerId = addId(script.workload.getTrackId(2, 101));
+    reportBoth(AIRCRAFT);
+    submitRequest(createReport(innerId, AIRCRAFT.withValue(Field.LABEL, "EARLIER")));
+    submitDecision(innerId, aliasId);
+    submitDecision(aliasId, primaryId);
+    submitRequest(createReport(innerId, AIRCRAFT).withQuality(Quality.NONE.withNewTrack()));
+    submitRequest(
+        new Request.Amendment(
+            innerId, 0, script.workload.createOrigin(), true, Affiliation.FRIEND, true, null));
+    submitRequest(new Request.Drop(innerId, 0, script.workload.createOrigin()));
+    submitRequest(createReport(innerId, Description.NONE.withValue(Field.COT_TYPE, "b-a-g")));
+    submitDecision(innerId, primaryId);
+    submitDecision(aliasId, primaryId);
+
+    submitDecision(innerId, "");
+
+    assertThat(getAttributes(innerId).label()).isEmpty();
+  }
+
+  @Test
   void separatedAliasNeverReturnsAtThePositionOfItsOwnFormerAlias() {
     String innerId = addId(script.workload.getTrackId(2, 101));
     reportBoth(AIRCRAFT);
