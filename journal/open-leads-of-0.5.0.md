@@ -1,11 +1,6 @@
 # Weaker tests and remainders after the first fixes of 0.5.0
 
-Two independent reviews compared every changed test with `cff2d20a`, by reading. These checks are still weaker than they could be.
-
-- `RequestOrderPropertyTest` withholds a drop that would be superseded, and its expected view passes through the product's `FactLimits`.
-- `MonotonicPicture.canEndMerge` and `SavedNeverLost` accept any fall of the time when a merge ends, not only to the id's own latest position.
-- `DecisionNeverReversed.hidesClearing` accepts a cleared value's return on any track with a merge record.
-- The lab's checker still reports every fall of `observed_at`, so a scenario with a separation can report a false violation.
+Two independent reviews compared every changed test with `cff2d20a`, by reading. The checks that they found weaker have been restored.
 
 ## Known remainders without a test
 
