@@ -58,6 +58,7 @@ public final class Agent implements Closeable {
   private final RoleTable roles;
   private final StatusMonitor monitor;
   private final Sensors sensors;
+  private final UrgentRequests urgentRequests;
   private final List<ReportSubmitter> submitters;
   private final List<RecordingConsole> consoles;
 
@@ -129,6 +130,7 @@ public final class Agent implements Closeable {
             router,
             settings.workload().retriesReports(),
             new HttpTransport(submitters, sensorLoops, recorder, clock));
+    urgentRequests = new UrgentRequests(recorder, clock::getMillis, router, new UrgentHttpTransport(probe));
     consoles = createConsoles(plans, connectors);
     referenceConsoles = createConsoles(ConsolePlanner.planReferenceConsoles(plans), connectors);
   }
@@ -281,6 +283,9 @@ public final class Agent implements Closeable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The tasks end with the timer.
   private void startTimers() {
+    if (urgentRequests.isEnabled() && settings.hasAllSensors()) {
+      timer.scheduleAtFixedRate(urgentRequests::submitNextRequest, 0, UrgentRequests.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
     // Posts are polled in turn, so a new grant is seen soon after the first post learns it.
     List<Integer> postIndexes =
         IntStream.range(0, settings.cluster().posts().size())

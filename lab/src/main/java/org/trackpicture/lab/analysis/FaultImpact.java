@@ -17,7 +17,8 @@ public record FaultImpact(
     double satelliteP99Millis,
     double radioP99Millis,
     int stallMillis,
-    double failedFraction) {
+    double failedFraction,
+    double urgentFailedFraction) {
   private static final int WINDOW_MILLIS = 30_000;
 
   static List<Interval> listWindows(CheckContext context) {
@@ -45,7 +46,8 @@ public record FaultImpact(
                         shards,
                         report ->
                             windows.get(index).contains(report.sentMillis())
-                                && context.health().isAtHealthyPost(report))))
+                                && context.health().isAtHealthyPost(report)),
+ UrgentResults.getFailedFraction(context.history(), windows.get(index)::contains)))
         .toList();
   }
 

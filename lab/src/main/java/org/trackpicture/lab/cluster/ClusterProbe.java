@@ -73,6 +73,20 @@ public final class ClusterProbe {
         .exceptionally(failure -> OptionalDouble.empty());
   }
 
+  /** Completes with the status of the first result, or with an empty string if there is none. */
+  public CompletableFuture<String> submitJson(int postIndex, String method, String path, JsonNode body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(createRequest(postIndex, path), (name, value) -> true)
+            .header("Content-Type", "application/json")
+            .method(method, HttpRequest.BodyPublishers.ofString(body.toString()))
+            .timeout(COMMAND_TIMEOUT)
+            .build();
+    return client
+        .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+        .thenApply(response -> parseStatus(response).findPath("status").asText())
+        .exceptionally(failure -> "");
+  }
+
   private HttpRequest createRequest(int postIndex, String path) {
     return HttpRequest.newBuilder(URI.create(cluster.posts().get(postIndex).url() + path))
         .header("Authorization", "Bearer " + cluster.token())

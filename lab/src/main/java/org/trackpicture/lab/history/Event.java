@@ -41,6 +41,9 @@ public sealed interface Event {
   /** The result of a report of {@code aliasId} named another primary than the previous one. */
   record MergeSeen(int atMillis, String aliasId, String primaryId) implements Event {}
 
+  /** The result of an alert or a decision. */
+  record UrgentResult(int atMillis, int postIndex, int sentMillis, boolean saved) implements Event {}
+
   /** A post's status showed that it has left its first bearer. */
   record BackupBearerUsed(int atMillis, int postIndex) implements Event {}
 

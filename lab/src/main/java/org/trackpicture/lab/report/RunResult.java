@@ -139,6 +139,7 @@ public final class RunResult {
     values.put("radio_p99_ms", roundFigure(impact.radioP99Millis()));
     values.put("stall_max_ms", impact.stallMillis());
     values.put("failed_fraction", roundFigure(impact.failedFraction()));
+    values.put("urgent_failed_fraction", roundFigure(impact.urgentFailedFraction()));
     return values;
   }
 

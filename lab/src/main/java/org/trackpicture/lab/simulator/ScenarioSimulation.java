@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.trackpicture.lab.agent.UrgentRequests;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -149,6 +150,8 @@ public final class ScenarioSimulation {
 
   private void startObserversAndFaults(Workload workload, double coresPerPost) {
     startObservers();
+    UrgentRequests urgentRequests = new UrgentRequests(recorder, this::getMillis, router, transport);
+    if (urgentRequests.isEnabled()) submitUrgentRequests(urgentRequests);
     if (recorder.run.lab().autoMerge()) new SimulatedAutoMerge(cluster).scanPictures();
     scheduleNextFault(
         new FaultSchedule(workload.scenario()),
@@ -156,6 +159,11 @@ public final class ScenarioSimulation {
             cluster,
             recorder.run.lab(),
             Math.min(coresPerPost, workload.scenario().coresPerPost())));
+  }
+
+  private void submitUrgentRequests(UrgentRequests urgentRequests) {
+    urgentRequests.submitNextRequest();
+    cluster.scheduler.scheduleAfterMillis(UrgentRequests.INTERVAL_MILLIS, () -> submitUrgentRequests(urgentRequests));
   }
 
   void waitForFinalPictures() {

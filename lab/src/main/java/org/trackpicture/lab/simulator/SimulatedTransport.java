@@ -1,5 +1,12 @@
 package org.trackpicture.lab.simulator;
 
+import java.util.List;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.lab.agent.UrgentRequests;
+import java.util.function.Consumer;
 import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Set;
@@ -10,7 +17,7 @@ import org.trackpicture.lab.agent.Sensors;
 import org.trackpicture.lab.history.Outcome;
 
 /** Carries the sensors' batches to simulated posts. */
-final class SimulatedTransport implements Sensors.Transport {
+final class SimulatedTransport implements Sensors.Transport, UrgentRequests.Transport {
   private record Call(Sensors.Batch batch, SimulatedProcess process, int sentMillis) {}
 
   private final SimulatedCluster cluster;
@@ -47,6 +54,27 @@ final class SimulatedTransport implements Sensors.Transport {
                 batch.recordAnswers(
                     call.sentMillis(), results.stream().map(this::toAnswer).toList());
             });
+  }
+
+  @Override
+  public void submitUrgentRequest(UrgentRequests.Submission submission, Consumer<Boolean> onResult) {
+    Machine machine = cluster.getMachine(submission.postIndex());
+    if (machine.isUp()) {
+      machine.getProcess().submitRequests(List.of(createRequest(submission)), results -> onResult.accept(results.get(0) instanceof Result.Saved));
+    }
+  }
+
+  private Request createRequest(UrgentRequests.Submission submission) {
+    Request.Report report =
+        new Request.Report(
+            submission.trackId(),
+            cluster.settings.precision().roundObservation(submission.timeMillis(), UrgentRequests.LATITUDE_DEGREES, UrgentRequests.LONGITUDE_DEGREES, Double.NaN, Double.NaN, Double.NaN),
+            submission.isAlert() ? "" : TrackFacts.MANUAL_ENTRY,
+            new Description(null, null, null, submission.isAlert() ? UrgentRequests.ALERT_TYPE : null),
+            Quality.NONE);
+    return submission.isAlert()
+        ? report
+        : new Request.ManualEntry(Request.NO_OPERATION_ID, new Origin("lab", submission.timeMillis()), 0, report);
   }
 
   @Override
