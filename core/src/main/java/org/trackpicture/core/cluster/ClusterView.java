@@ -114,6 +114,21 @@ public interface ClusterView {
 
   boolean hasQuorumContact();
 
+  /** Returns false if this post is a radio, and only radios are left. */
+  default boolean hearsFastPost() {
+    return true;
+  }
+
+  /** Returns whether the posts that are left after the loss of all fast ones still replace those. */
+  default boolean isMassTakeoverRunning() {
+    return false;
+  }
+
+  /** Returns whether {@code postId} needs its link for such takeovers. */
+  default boolean isBusyWithMassTakeover(int postId) {
+    return false;
+  }
+
   /** Returns the median of the reachable posts' clocks, in Unix milliseconds. */
   long getClusterTimeMillis();
 

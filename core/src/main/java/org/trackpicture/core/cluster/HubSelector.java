@@ -75,6 +75,10 @@ final class HubSelector {
     if (!isRelayHeard(relayId) && localPost.getRoster().hasRadioQuorumWithBackups()) {
       rankedIds.stream().filter(announcements::isRadio).limit(HUB_COUNT).forEach(selectedIds::set);
     }
+    // This post has new sessions with all radios, which show a quorum sooner than any hub's beacon.
+    if (links.isFailingOver() && links.hasLostFastPosts()) {
+      rankedIds.stream().filter(announcements::isRadio).forEach(selectedIds::set);
+    }
     return selectedIds;
   }
 

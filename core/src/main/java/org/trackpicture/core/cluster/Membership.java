@@ -23,6 +23,7 @@ public final class Membership implements ClusterView {
   private final ShardRates shardRates;
   private final PlacementPlanner planner;
   private final ClusterClock clusterClock;
+  private final MassTakeover massTakeover;
   private final Stability stability = new Stability();
   private final Map<Integer, Long> fastAtMillisByPost = new HashMap<>();
   private int trackCapacity = Integer.MAX_VALUE;
@@ -46,6 +47,7 @@ public final class Membership implements ClusterView {
     shardRates = new ShardRates(settings, localPost, grants);
     planner =
         new PlacementPlanner(clock, settings, links, localPost, this, announcements, shardRates);
+    massTakeover = new MassTakeover(this, settings.getShardCount());
     clusterClock = new ClusterClock(clock, links, localPost, settings);
   }
 
@@ -76,6 +78,7 @@ public final class Membership implements ClusterView {
       }
     }
     planner.refreshPlan();
+    massTakeover.refreshPosts(nowMillis);
   }
 
   /**
@@ -194,6 +197,16 @@ public final class Membership implements ClusterView {
   public boolean isBehind(int postId) {
     Announcement announcement = getAnnouncement(postId);
     return announcement != null && announcement.lagMillis() > 0;
+  }
+
+  /** Returns whether this post has just lost all fast posts, and knows too few radios for a quorum. */
+  public boolean awaitsRadioSessions() {
+    return links.isFailingOver() && links.hasLostFastPosts() && !getRoster().isQuorum(postId -> isRadio(postId) && isAvailable(postId));
+  }
+
+  /** See {@link Links#hasLostFastPosts}. */
+  public boolean hasLostFastPosts() {
+    return links.hasLostFastPosts();
   }
 
   public boolean isDraining(int postId) {
@@ -316,6 +329,21 @@ public final class Membership implements ClusterView {
   @Override
   public boolean hasQuorumContact() {
     return reachability.hasQuorumContact();
+  }
+
+  @Override
+  public boolean hearsFastPost() {
+    return planner.hearsFastPost();
+  }
+
+  @Override
+  public boolean isMassTakeoverRunning() {
+    return massTakeover.isRunning();
+  }
+
+  @Override
+  public boolean isBusyWithMassTakeover(int postId) {
+    return massTakeover.isBusy(postId);
   }
 
   @Override

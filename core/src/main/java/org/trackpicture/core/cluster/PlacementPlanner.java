@@ -287,8 +287,13 @@ public final class PlacementPlanner {
 
   /** Other radios' beacons keep the fast posts reachable for seconds after all of them are lost. */
   public boolean hearsFastPost() {
-    return !membership.isRadio(localPost.getPostId())
-        || membership.getReachability().hearsRelayedRadio()
+    if (!membership.isRadio(localPost.getPostId())) {
+      return true;
+    }
+    if (links.hasLostFastPosts()) {
+ return false;
+ }
+    return links.isFailingOver() || membership.getReachability().hearsRelayedRadio()
         || localPost.getPeerIds().stream()
             .anyMatch(
                 peerId ->

@@ -1,5 +1,6 @@
 package org.trackpicture.core.consensus;
 
+import org.trackpicture.core.link.Channel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -25,6 +26,14 @@ import org.trackpicture.core.messaging.Messenger;
 public final class Proposer {
   private static final long MIN_RETRY_MILLIS = 300;
   private static final int MAX_BACKOFF_FACTOR = 6;
+
+  /** Six times a datagram's headers. The votes of a mass takeover wait this long to share them. */
+  private static final long ROUND_SPACING_BITS = 4_000;
+
+  private static final long MAX_COPY_WAIT_MILLIS = 1_000;
+
+  /** A few notices or entries. */
+  private static final int MAX_SMALL_QUEUE_BYTES = 200;
 
   private enum Phase {
     BACKING_OFF,
@@ -75,6 +84,7 @@ public final class Proposer {
   private final DecisionRouter router;
   private final VoterSelector voterSelector;
   private final Map<Integer, Attempt> attempts = new TreeMap<>();
+  private long nextRoundMillis = Long.MIN_VALUE / 2;
 
   Proposer(
       Clock clock,
@@ -155,6 +165,7 @@ public final class Proposer {
                 attempt.request.instance()
                     <= learner.getDecidedInstance(attempt.request.register()));
     Map<Integer, List<Proposal>> proposalsByVoter = new TreeMap<>();
+    boolean isRoundDue = isRoundDue();
     for (Attempt attempt : attempts.values()) {
       boolean isDue = !attempt.isSuspended && clock.getMonotonicMillis() >= attempt.dueMillis;
       boolean isObsolete =
@@ -163,12 +174,15 @@ public final class Proposer {
       if (attempt.phase == Phase.BACKING_OFF ? isDue : isObsolete) {
         startPhase(attempt, new Ballot(++attempt.highestRound, localPost.getIncarnation()), null);
       }
-      if ((attempt.phase == Phase.PREPARING || attempt.phase == Phase.ACCEPTING)
+      if (isRoundDue && (attempt.phase == Phase.PREPARING || attempt.phase == Phase.ACCEPTING)
           && (isDue || attempt.askedVoterIds.isEmpty())) {
         addProposals(attempt, proposalsByVoter);
       }
     }
     if (!proposalsByVoter.isEmpty()) {
+      if (membership.isMassTakeoverRunning()) {
+        nextRoundMillis = clock.getMonotonicMillis() + proposalsByVoter.size() * ROUND_SPACING_BITS / links.getMeasuredKbps();
+      }
       int version = localPost.getRoster().version();
       long digest = KnownIncarnations.computeDigest(localPost);
       long number = localPost.getIncarnation().number();
@@ -176,6 +190,13 @@ public final class Proposer {
           (voterId, proposals) ->
               messenger.sendToMember(voterId, new Proposals(version, digest, number, proposals)));
     }
+  }
+
+  /** In a mass takeover, many small rounds would starve the copies for which the last one waits. */
+  private boolean isRoundDue() {
+    long lateMillis = clock.getMonotonicMillis() - nextRoundMillis;
+    return lateMillis >= MAX_COPY_WAIT_MILLIS
+        || (lateMillis >= 0 && localPost.getPeerIds().stream().noneMatch(peerId -> links.isHeard(peerId) && links.getQueuedBytes(peerId, Channel.LOG) > MAX_SMALL_QUEUE_BYTES));
   }
 
   private Attempt resumeAttempt(int register, int instance) {

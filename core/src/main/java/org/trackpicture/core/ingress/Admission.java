@@ -52,10 +52,12 @@ final class Admission {
 
   private final Map<Integer, PathThrottle> throttlesByPeer = new HashMap<>();
 
+  private final RadioQuota quota;
   private double creditBits;
   private long creditUpdateMillis;
 
   Admission(Links links, ClusterView view) {
+    quota = new RadioQuota(view);
     this.view = view;
     this.links = links;
     localId = view.getLocalPostId();
@@ -68,6 +70,12 @@ final class Admission {
     creditBits =
         Math.min(1000 * bitsPerMilli, creditBits + bitsPerMilli * (nowMillis - creditUpdateMillis));
     creditUpdateMillis = nowMillis;
+    quota.refreshQuota(nowMillis);
+  }
+
+  /** Returns how many ordinary requests may wait for an owner or for capacity. */
+  int getMaxWaitingCount() {
+    return quota.getMaxWaitingCount();
   }
 
   int getMaxBatchRequestCount() {
@@ -79,6 +87,9 @@ final class Admission {
 
   /** Returns whether {@code batch} can go to {@code targetId}, which can be this post. */
   boolean hasCapacity(Batch batch, int targetId) {
+    if (!batch.isUrgent() && !quota.hasRoom(batch.shard, targetId)) {
+      return false;
+    }
     if (targetId == localId) {
       Grant grant = view.isDegraded(localId) ? view.getGrant(batch.shard) : null;
       return grant == null || !isStalled(grant.standby().postId());
@@ -131,7 +142,11 @@ final class Admission {
     return throttlesByPeer.computeIfAbsent(peerId, unused -> new PathThrottle());
   }
 
-  void consumeCredit(int targetId, int byteCount) {
+  /** {@code byteCount} is 0 if {@code targetId} is this post. */
+  void consumeCredit(Batch batch, int targetId, int byteCount) {
+    if (!batch.isUrgent()) {
+      quota.consumeQuota(batch.shard, targetId, batch.requests.size(), byteCount);
+    }
     getThrottle(targetId).addBytes(byteCount);
     creditBits -= Byte.SIZE * byteCount;
   }

@@ -59,6 +59,8 @@ final class Batch {
   /** Whether a copy was sent while an earlier one was open. */
   boolean wasRetried;
 
+  boolean isFinished;
+
   /** The generation of the shard, as far as this post knew it when the batch was created. */
   private final int generation;
 

@@ -1,5 +1,6 @@
 package org.trackpicture.core.ingress;
 
+import org.trackpicture.core.cluster.ClusterVersions;
 import java.util.List;
 import java.util.function.Consumer;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -39,9 +40,9 @@ public final class ForwardReceiver {
     sessions.registerHandler(this::onForward);
   }
 
-  private void onForward(int senderId, Forward forward) {
+  private void onForward(int senderId, Forward forward, boolean isUrgent) {
     ShardRequests requests = forward.requests();
-    Consumer<ForwardAnswer> answerSender = sessions.createAnswerSender(senderId);
+    Consumer<ForwardAnswer> answerSender = sessions.createAnswerSender(senderId, isUrgent && membership.getRoster().clusterVersion() >= ClusterVersions.V8);
     Consumer<List<Result>> onResults =
         results -> {
           long nowMillis = clock.getMonotonicMillis();

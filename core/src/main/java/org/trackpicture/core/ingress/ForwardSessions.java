@@ -16,6 +16,10 @@ final class ForwardSessions {
   /** At about 250 bytes each, this limits one end of a session to 4 MiB. */
   private static final int MAX_TRACKS_PER_SESSION = 16_384;
 
+  interface ForwardHandler {
+    void handleForward(int senderId, Forward forward, boolean isUrgent);
+  }
+
   @SuppressWarnings("ArrayRecordComponent")
   private record EncodedMessage(MessageType type, byte[] bytes) implements Message {
     @Override
@@ -49,33 +53,39 @@ final class ForwardSessions {
     return 1 + bytes.length;
   }
 
-  void registerHandler(Messenger.Handler<Forward> handler) {
+  void registerHandler(ForwardHandler handler) {
     for (MessageType type : List.of(MessageType.FORWARD, MessageType.FORWARD_DECISIONS)) {
       messenger.registerHandler(
           type,
           Function.identity(),
           (senderId, reader) ->
-              handler.handleMessage(senderId, getFormat(senderId, type).readForward(reader)));
+              handler.handleForward(senderId, getFormat(senderId, type).readForward(reader), type == MessageType.FORWARD_DECISIONS));
     }
   }
 
-  /** A restarted post reuses batch ids, so the result discards answers once this session ends. */
-  Consumer<ForwardAnswer> createAnswerSender(int peerId) {
+  /**
+   * A restarted post reuses batch ids, so the result discards answers once this session ends. An
+   * answer that {@code isUrgent} overtakes the logs and the other answers.
+   */
+  Consumer<ForwardAnswer> createAnswerSender(int peerId, boolean isUrgent) {
+    MessageType type = isUrgent ? MessageType.FORWARD_DECISIONS_ANSWER : MessageType.FORWARD_ANSWER;
     AnswerFormat format = getAnswerFormat(peerId);
     return answer -> {
       if (format.equals(answerFormatsByPeer.get(peerId))) {
         messenger.sendMessage(
-            peerId, new EncodedMessage(MessageType.FORWARD_ANSWER, format.encodeAnswer(answer)));
+            peerId, new EncodedMessage(type, getAnswerFormat(peerId, type).encodeAnswer(answer)));
       }
     };
   }
 
   void registerAnswerHandler(Messenger.Handler<ForwardAnswer> handler) {
-    messenger.registerHandler(
-        MessageType.FORWARD_ANSWER,
-        Function.identity(),
-        (senderId, reader) ->
-            handler.handleMessage(senderId, getAnswerFormat(senderId).readAnswer(reader)));
+    for (MessageType type : List.of(MessageType.FORWARD_ANSWER, MessageType.FORWARD_DECISIONS_ANSWER)) {
+      messenger.registerHandler(type, Function.identity(), (senderId, reader) -> handler.handleMessage(senderId, getAnswerFormat(senderId, type).readAnswer(reader)));
+    }
+  }
+
+  private AnswerFormat getAnswerFormat(int peerId, MessageType type) {
+    return type == MessageType.FORWARD_ANSWER ? getAnswerFormat(peerId) : new AnswerFormat();
   }
 
   private AnswerFormat getAnswerFormat(int peerId) {

@@ -255,8 +255,16 @@ public final class Ingress {
       return;
     }
     int sentRequestCount = 0;
+    int waitingRoom = admission.getMaxWaitingCount();
     for (Batch batch : List.copyOf(unsentBatches)) {
       sendBatch(batch, nowMillis);
+      if (batch.route == null && !batch.isUrgent() && !batch.isFinished) {
+        if (waitingRoom <= 0) {
+          batch.refusal = createCapacityRefusal(batch.shard);
+          refuseBatch(batch);
+        }
+        waitingRoom -= batch.requests.size();
+      }
       sentRequestCount += batch.route == null ? 0 : batch.requests.size();
       if (sentRequestCount >= MAX_SENT_REQUESTS_PER_STEP) {
         return;
@@ -315,7 +323,7 @@ public final class Ingress {
     if (route == null) {
       batch.refusal = null;
       if (!batch.hasOpenCopy()
-          && (isCutOff() || nowMillis - lastRoutableMillis[batch.shard] > MAX_OWNERLESS_MILLIS)) {
+          && (isCutOff() || !expectsOwner(batch, nowMillis))) {
         refuseBatch(batch);
       }
       return;
@@ -334,8 +342,7 @@ public final class Ingress {
         && remainingMillis < 2 * roundTripMillis + RETRY_DELAY_MILLIS) {
       refuseBatch(batch);
     } else if (!admission.hasCapacity(batch, targetId)) {
-      batch.refusal =
-          RefusalDetail.Template.LINK_CAPACITY.createRefusal(RefusalReason.OVERLOADED, batch.shard);
+      batch.refusal = createCapacityRefusal(batch.shard);
       batch.blockedAtMillis = Math.min(batch.blockedAtMillis, nowMillis);
       if (!batch.hasOpenCopy()
           && !batch.isUrgent()
@@ -347,6 +354,7 @@ public final class Ingress {
       unsentBatches.remove(batch);
       batch.route = route;
       if (!isRemote) {
+        admission.consumeCredit(batch, targetId, 0);
         submitLocally(batch.id, batch.openCopy(route.target()));
         return;
       }
@@ -359,8 +367,15 @@ public final class Ingress {
           new Forward(
               batch.id, batch.baseMillis, proxyTimeoutMillis, batch.openCopy(route.target()));
       fairOrder.onServed(batch.rank);
-      admission.consumeCredit(targetId, sessions.sendForward(targetId, forward, batch.isUrgent()));
+      admission.consumeCredit(batch, targetId, sessions.sendForward(targetId, forward, batch.isUrgent()));
     }
+  }
+
+  /** A radio that takes over many shards at once needs longer for the last ones. */
+  private boolean expectsOwner(Batch batch, long nowMillis) {
+    Grant grant = view.getGrant(batch.shard);
+    return nowMillis - lastRoutableMillis[batch.shard] <= MAX_OWNERLESS_MILLIS
+        || (batch.isUrgent() && grant != null && grant.standbys().stream().anyMatch(view::isAlive));
   }
 
   private void submitLocally(long batchId, ShardRequests requests) {
@@ -419,6 +434,10 @@ public final class Ingress {
     finishBatch(batch, Collections.nCopies(batch.requests.size(), refusal));
   }
 
+  private static Result.Refused createCapacityRefusal(int shard) {
+    return RefusalDetail.Template.LINK_CAPACITY.createRefusal(RefusalReason.OVERLOADED, shard);
+  }
+
   private Result createOwnerRefusal(int shard) {
     Grant grant = view.getGrant(shard);
     if (grant == null) {
@@ -431,6 +450,7 @@ public final class Ingress {
   }
 
   private void finishBatch(Batch batch, List<Result> results) {
+    batch.isFinished = true;
     batches.remove(batch.id);
     unsentBatches.remove(batch);
     pendingRequestCount -= batch.requests.size();

@@ -52,6 +52,7 @@ final class FailureDetector {
   private @Nullable Interest localInterest;
   private @Nullable Interest remoteInterest;
   private boolean isPathSlow;
+  private int meshFactor = 1;
 
   // Whether this post has asked the peer for lazy sending, and the reverse.
   private boolean isPeerLazy;
@@ -115,12 +116,23 @@ final class FailureDetector {
     fastUntilMillis = NEVER;
   }
 
+  /**
+   * A post on its backup radio talks to other radios when no fast post is left. It then has ten or
+   * more partners, whose heartbeats would take a third of its link.
+   */
+  void setBackupMesh(boolean isBackupMesh) {
+    meshFactor = isBackupMesh ? 2 : 1;
+  }
+
   boolean wasEverHeard() {
     return lastHeardMillis != NEVER;
   }
 
-  /** Makes the peer unheard until it answers, as at the start of this process. */
-  void forgetContact() {
+  /**
+   * Makes the peer unheard until it answers, as at the start of this process. One that {@code isLost} gets only rare probes.
+   */
+  void forgetContact(boolean isLost) {
+    isSilent |= isLost;
     lastHeardMillis = NEVER;
     remoteInterest = null;
   }
@@ -164,8 +176,8 @@ final class FailureDetector {
 
   private int getUsualIntervalMillis(@Nullable Interest interest) {
     return switch (interest == null ? Interest.MEMBERSHIP : interest) {
-      case PAIR -> isPathSlow ? TimeBase.RELAY_HEARTBEAT_MILLIS : 75;
-      case PICTURE -> isPathSlow ? 200 : 150;
+      case PAIR -> isPathSlow ? meshFactor * TimeBase.RELAY_HEARTBEAT_MILLIS : 75;
+      case PICTURE -> isPathSlow ? meshFactor * 200 : 150;
       case MEMBERSHIP ->
           isPathSlow && interest != null
               ? 2 * TimeBase.HEARTBEAT_MILLIS

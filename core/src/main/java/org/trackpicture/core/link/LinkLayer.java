@@ -1,5 +1,6 @@
 package org.trackpicture.core.link;
 
+import org.trackpicture.core.cluster.ClusterVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -56,6 +57,7 @@ public final class LinkLayer implements Links {
   private final PeerLink absentLink;
 
   private final Interval bearerInterval = new Interval();
+  private final Interval meshInterval = new Interval();
   private Roster roster;
   private int historyTag;
   private int maxMessageBytes = ChannelAssembler.MAX_MESSAGE_BYTES;
@@ -183,9 +185,7 @@ public final class LinkLayer implements Links {
     if (current == previous) {
       return;
     }
-    long sinceMillis = activeMillis - TimeBase.HEARTBEAT_MILLIS;
-    boolean expectsRelay =
-        peers.stream().anyMatch(peer -> peer.paths.hasFastContactSince(sinceMillis));
+    boolean expectsRelay = bearers.hasFastContactSinceFailure(peers);
     long turnMillis = activeMillis + SUSPENSION_MILLIS;
     for (PeerLink link : links) {
       link.peer.paths.announceBearer();
@@ -193,6 +193,7 @@ public final class LinkLayer implements Links {
           || (current.isSlow() && !previous.isSlow() && !isSessionIrreplaceable(link.peer.id))) {
         link.suspendUntil(
             expectsRelay && current.isSlow() ? turnMillis : activeMillis + DRAIN_MILLIS / 2);
+        
         turnMillis += RESUMPTION_SPACING_BITS / current.configuredKbps;
       } else {
         link.followSelectedPath(nowMillis, activeMillis);
@@ -263,7 +264,7 @@ public final class LinkLayer implements Links {
     }
     // A listener can add links, which an iterator would not allow.
     for (int index = 0; index < links.size(); index++) {
-      links.get(index).resumeIfDue(nowMillis, activeMillis);
+      links.get(index).resumeIfDue(this::hasLostFastPosts, nowMillis, activeMillis);
       links.get(index).notifyListener(listener);
     }
     for (AccessLink bearer : bearers.getAll()) {
@@ -274,6 +275,9 @@ public final class LinkLayer implements Links {
       }
       bearer.releaseOverdueShares(activeMillis);
     }
+    if (meshInterval.isDue(nowMillis, TimeBase.CHECK_INTERVAL_MILLIS)) {
+      updateBackupMesh();
+    }
     testCapacity();
     boolean isDownlinkSilent =
         activeMillis - bearers.getLastArrivalMillis() > TimeBase.HEARTBEAT_MILLIS;
@@ -282,6 +286,7 @@ public final class LinkLayer implements Links {
         if (bearers.hasBackup()) {
           link.peer.paths.transmitDueProbes(activeMillis);
         }
+        
         link.runTimers(nowMillis, activeMillis);
         link.peer.isUnheard =
             isDownlinkSilent && link.peer.detector.isOverdueBySharedInterest(activeMillis);
@@ -297,6 +302,20 @@ public final class LinkLayer implements Links {
       if (isActive(link)) {
         link.getSession().transmitMaintenance(nowMillis);
       }
+    }
+  }
+
+  /** Radios of which some are on backup bearers all talk to each other once no fast post is left. */
+  private void updateBackupMesh() {
+    boolean hasMesh = false;
+    int radioCount = 1;
+    for (Peer peer : peers) {
+      peer.detector.setBackupMesh(peer.isInBackupMesh() && roster.clusterVersion() >= ClusterVersions.V8);
+      hasMesh |= peer.isInBackupMesh();
+      radioCount += peer.isSlow() && !peer.detector.isSilent() ? 1 : 0;
+    }
+    for (Peer peer : peers) {
+      peer.meshPictureLimit.setLink(Math.min(peer.getLinkKbps(), getMeasuredKbps()), hasMesh && peer.isSlow() ? radioCount : 0);
     }
   }
 
@@ -524,6 +543,11 @@ public final class LinkLayer implements Links {
   @Override
   public boolean isFailingOver() {
     return bearers.isFailingOver(activeMillis);
+  }
+
+  @Override
+  public boolean hasLostFastPosts() {
+    return bearers.hasLostFastPosts(peers);
   }
 
   @Override

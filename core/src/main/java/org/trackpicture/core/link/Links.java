@@ -179,6 +179,14 @@ public interface Links {
     return false;
   }
 
+  /**
+   * Returns whether this post's backup bearer has paths to fast posts, and none has answered since
+   * the failure that led to it. Probes show that before any session does.
+   */
+  default boolean hasLostFastPosts() {
+    return false;
+  }
+
   /** Returns the path to {@code peerId}, or null if the two posts share no network. */
   @Nullable BearerPair getBearerPair(int peerId);
 

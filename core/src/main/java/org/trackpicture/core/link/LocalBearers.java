@@ -45,6 +45,12 @@ final class LocalBearers {
 
   private static final long MAX_RETURN_DELAY_MILLIS = 40_000;
 
+  /**
+   * A post that has carried on without any fast post holds roles, which the returning posts overload
+   * within seconds.
+   */
+  private static final int STRANDED_DELAY_DIVISOR = 5;
+
   private final Network network;
   private final TrafficCounters counters;
   private final short processId;
@@ -63,6 +69,7 @@ final class LocalBearers {
   private long returnedAtMillis = NEVER;
   private long failedAtMillis = NEVER;
   private long returnDelayMillis;
+  private boolean isStranded;
 
   LocalBearers(
       Network network,
@@ -112,6 +119,24 @@ final class LocalBearers {
     return nowMillis - failedAtMillis <= TimeBase.ROUND_TRIP_BOUND_MILLIS;
   }
 
+  /** An answer that was on its way when the bearer failed does not count. */
+  boolean hasFastContactSinceFailure(List<Peer> peers) {
+    return hasFastContactSince(peers, failedAtMillis - TimeBase.HEARTBEAT_MILLIS);
+  }
+
+  /** See {@link Links#hasLostFastPosts}. */
+  boolean hasLostFastPosts(List<Peer> peers) {
+    return currentIndex > 0 && missesFastPostsSince(peers, failedAtMillis - TimeBase.HEARTBEAT_MILLIS);
+  }
+
+  private boolean missesFastPostsSince(List<Peer> peers, long sinceMillis) {
+    return !hasFastContactSince(peers, sinceMillis) && peers.stream().anyMatch(peer -> peer.paths.hasFastEndFrom(currentIndex));
+  }
+
+  private static boolean hasFastContactSince(List<Peer> peers, long sinceMillis) {
+    return peers.stream().anyMatch(peer -> peer.paths.hasFastContactSince(sinceMillis));
+  }
+
   PathProbe createProbe(boolean isReply) {
     return new PathProbe(processId, revision, currentIndex, isReply);
   }
@@ -142,6 +167,7 @@ final class LocalBearers {
 
   /** Leaves a bearer that has failed, or returns to an earlier one that is stable again. */
   void updateCurrent(List<Peer> peers, long nowMillis) {
+    isStranded |= currentIndex > 0 && !isFailingOver(nowMillis) && missesFastPostsSince(peers, nowMillis - TimeBase.VOTE_BOUND_MILLIS);
     int stableIndex = currentIndex;
     int alternativeIndex = currentIndex;
     int maxLaterCount = 0;
@@ -165,7 +191,7 @@ final class LocalBearers {
       }
       if (index >= currentIndex || index != alternativeIndex) {
         unstableAtMillis[index] = nowMillis;
-      } else if (nowMillis - unstableAtMillis[index] > returnDelayMillis) {
+      } else if (nowMillis - unstableAtMillis[index] > returnDelayMillis / (isStranded ? STRANDED_DELAY_DIVISOR : 1)) {
         stableIndex = index;
       }
     }
@@ -212,6 +238,7 @@ final class LocalBearers {
       counters.bearerChanges.add(1);
       currentIndex = index;
       revision++;
+      isStranded = false;
       silentMillis = 0;
       longSilenceMillis = 0;
       unusableMillis = -TimeBase.ROUND_TRIP_BOUND_MILLIS;

@@ -181,6 +181,11 @@ final class PathSelector {
             path -> path.contactMillis >= sinceMillis && path.remoteKbps >= AccessLink.SLOW_KBPS);
   }
 
+  /** Returns whether a path leads from that bearer to a fast one of the peer. */
+  boolean hasFastEndFrom(int bearerIndex) {
+    return paths.stream().anyMatch(path -> path.pair.local() == bearerIndex && path.remoteKbps >= AccessLink.SLOW_KBPS);
+  }
+
   /** Probes every path at once, because the peer can have changed its bearer too. */
   void announceBearer() {
     for (Path path : paths) {

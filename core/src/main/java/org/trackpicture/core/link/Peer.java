@@ -11,6 +11,7 @@ final class Peer {
   final PeerClocks clocks = new PeerClocks();
   final ProgressDetector progress = new ProgressDetector();
   final Pacer pacer = new Pacer();
+  final MeshPictureLimit meshPictureLimit = new MeshPictureLimit();
   final SessionIdentity identity;
   final FailureDetector detector;
   final Route route;
@@ -116,6 +117,11 @@ final class Peer {
 
   boolean wasFastAfter(long timeMillis) {
     return lastFastMillis > timeMillis;
+  }
+
+  /** Returns whether both ends of the path are slow, and one of them is a backup bearer. */
+  boolean isInBackupMesh() {
+    return isSlow() && bearer.isSlow() && !BearerPair.PRIMARY.equals(pair);
   }
 
   boolean isPathSlow() {

@@ -1,5 +1,6 @@
 package org.trackpicture.core.link;
 
+import java.util.function.BooleanSupplier;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.BearerPair;
@@ -29,6 +30,8 @@ final class PeerLink {
 
   final Peer peer;
   final CapacityMeter capacityMeter;
+
+  
   private final LinkContext context;
   private Session session;
   private long resumptionMillis = NOT_SUSPENDED;
@@ -172,11 +175,11 @@ final class PeerLink {
     return resumptionMillis != NOT_SUSPENDED;
   }
 
-  void resumeIfDue(long nowMillis, long activeMillis) {
+  void resumeIfDue(BooleanSupplier hasLostFastPosts, long nowMillis, long activeMillis) {
     if (activeMillis >= resumptionMillis) {
       resumptionMillis = NOT_SUSPENDED;
       if (followSelectedPath(nowMillis, activeMillis)) {
-        peer.detector.forgetContact();
+        peer.detector.forgetContact(!peer.isSlow() && hasLostFastPosts.getAsBoolean());
       }
       restartSession();
       session.feedback.requestAcknowledgement(nowMillis);

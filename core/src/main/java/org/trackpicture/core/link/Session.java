@@ -79,7 +79,7 @@ final class Session {
     double balanceBytes =
         peer.pacer.getBalanceBytes(nowMillis) * Math.min(1, uplinkKbps / peer.getGrantedKbps());
     // A backup cannot continue a stream to which the relay has added a frame after the request.
-    if (balanceBytes < 0 || peer.isUnheard || isBlocked(Channel.PICTURE)) {
+    if (balanceBytes < 0 || peer.isUnheard || !peer.meshPictureLimit.isOpen(nowMillis) || isBlocked(Channel.PICTURE)) {
       return 0;
     }
     long segmentCount =
@@ -119,6 +119,7 @@ final class Session {
   boolean transmitSegment(Channel priority, long nowMillis) {
     boolean isControl = priority == Channel.CONTROL;
     boolean isSilent = peer.detector.isSilent();
+    boolean holdsPicture = !peer.meshPictureLimit.isOpen(nowMillis);
     boolean isAheadOfShare = !isControl && canOvertakeShare(priority, nowMillis);
     if ((isSilent && !isControl) || !(isAheadOfShare || isPacerOpen(isControl))) {
       return false;
@@ -127,17 +128,16 @@ final class Session {
     if (segment != null) {
       retransmitSegment(segment, nowMillis);
     } else if (outbound.hasQueuedBytes(priority)
+        && !(priority == Channel.PICTURE && holdsPicture)
         && (isControl || isSegmentDue(nowMillis))
         && outbound.isWindowOpen(priority, getWindowBytes())) {
       if (outbound.getQueuedBytes(Channel.PICTURE) > 0) {
         composer.recordPictureSent(nowMillis);
       }
+      long pictureBytes = outbound.getQueuedBytes(Channel.PICTURE);
       // Control segments stay small, because they are sent twice.
-      segment =
-          outbound.createSegment(
-              priority,
-              isControl ? priority : isAheadOfShare ? Channel.REQUEST : Channel.PICTURE,
-              nowMillis);
+      segment = outbound.createSegment(priority, isControl ? priority : isAheadOfShare || holdsPicture ? Channel.REQUEST : Channel.PICTURE, nowMillis);
+      peer.meshPictureLimit.addBytes(pictureBytes - outbound.getQueuedBytes(Channel.PICTURE), nowMillis);
       transmitDatagram(segment, null, nowMillis);
       // A repair of this segment alone would be a third copy.
       if (!isRepeated(segment, priority)
@@ -242,7 +242,8 @@ final class Session {
   }
 
   private boolean isPacerOpen(boolean isUrgent) {
-    return peer.pacer.isOpen(isUrgent) && peer.getAccessLink().isOpen(isUrgent);
+    // Among many radios, heartbeats alone can use up the share of a peer's downlink.
+    return (peer.pacer.isOpen(isUrgent) || (isUrgent && peer.isInBackupMesh())) && peer.getAccessLink().isOpen(isUrgent);
   }
 
   private boolean isSegmentDue(long nowMillis) {

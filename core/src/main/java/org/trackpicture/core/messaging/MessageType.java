@@ -44,7 +44,8 @@ public enum MessageType {
   HISTORY_CHUNK(Channel.REQUEST),
   HISTORY_STATEMENT(Channel.CONTROL),
   REVOCATION(Channel.CONTROL),
-  FEDERATE_STATUS(Channel.REQUEST);
+  FEDERATE_STATUS(Channel.REQUEST),
+  FORWARD_DECISIONS_ANSWER(Channel.CONTROL);
 
   static final ClassValue<MessageType> BY_CLASS =
       new ClassValue<>() {

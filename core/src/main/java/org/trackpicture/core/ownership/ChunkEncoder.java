@@ -1,5 +1,8 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.ownership.TransferMessages.Base;
+import java.util.Comparator;
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,11 +36,12 @@ final class ChunkEncoder {
   private final List<ShardRecord> lastRecords = new ArrayList<>();
   private final @Nullable HiddenFactsCoder factsCoder;
 
-  ChunkEncoder(
-      TransferStart start, LogBatch snapshot, List<TrackState> held, ClusterSettings settings) {
+  /** {@code seeds} are the live states of a {@link Base#EARLIER_REPLICA}, and else empty. */
+  ChunkEncoder(TransferStart start, LogBatch snapshot, List<TrackState> held, List<TrackState> seeds, ClusterSettings settings) {
     this.start = start;
     this.snapshot = snapshot;
     Set<TrackState> heldStates = new HashSet<>(held);
+    heldStates.addAll(seeds);
     parts =
         new SnapshotParts(
             snapshot.states().stream()
@@ -47,6 +51,7 @@ final class ChunkEncoder {
                 .toList(),
             1);
     encoder = new TrackEncoder(settings.precision());
+    sortSeeds(seeds).forEach(encoder::seedTrack);
     digest = TransferChunk.computeDigest(snapshot.states());
     boolean codesFacts = start.grant().clusterVersion() >= ClusterVersions.V8;
     for (ShardRecord record : snapshot.records()) {
@@ -62,6 +67,11 @@ final class ChunkEncoder {
         hiddenFactsById.isEmpty()
             ? null
             : new HiddenFactsCoder(settings.precision(), snapshot.states());
+  }
+
+  /** Returns {@code states} in the order in which both ends seed their codecs. */
+  static List<TrackState> sortSeeds(Collection<TrackState> states) {
+    return states.stream().sorted(Comparator.comparing(TrackState::id, TrackEncoder.ID_ORDER)).toList();
   }
 
   /**

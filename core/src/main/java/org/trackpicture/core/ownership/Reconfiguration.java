@@ -174,7 +174,7 @@ final class Reconfiguration {
   private boolean defersToPartner() {
     return membership.isRadio(local.postId())
         && localFastMillis > clock.getMonotonicMillis() - PartnerMonitor.DEFERRAL_MILLIS
-        && (localFastMillis > clock.getMonotonicMillis() - TimeBase.ROUND_TRIP_BOUND_MILLIS
+        && ((localFastMillis > clock.getMonotonicMillis() - TimeBase.ROUND_TRIP_BOUND_MILLIS && !membership.hasLostFastPosts())
             || membership.getPlanner().hearsFastPost())
         && partners.stream()
             .anyMatch(
@@ -218,6 +218,9 @@ final class Reconfiguration {
     if (worst == Verdict.HEALTHY
         && member.hasBrokenStream()
         && (awaitsTakeover() || awaitsIncarnation())) {
+      return;
+    }
+    if (member.hasBrokenStream() && awaitsOtherRadios(worst)) {
       return;
     }
     boolean isHandoffAbandoned = owner != null && owner.isStopped() && plannedIds.isEmpty();
@@ -271,6 +274,14 @@ final class Reconfiguration {
       }
     }
     return partnerMonitor.mayBeSiteCutOffSince(faultMillis);
+  }
+
+  /**
+   * The loss of every fast post has ended all streams. A renewal now could name the lost posts
+   * again, and all copies would go to the few radios that were heard first.
+   */
+  private boolean awaitsOtherRadios(Verdict worst) {
+    return !membership.hearsFastPost() && (worst == Verdict.SILENT || membership.awaitsRadioSessions());
   }
 
   /** An impaired or degraded owner that renews its grant would outrun the copy of each takeover. */
@@ -395,11 +406,17 @@ final class Reconfiguration {
         .forEach(partner -> excludedIds.add(partner.postId()));
     Set<Integer> undesiredIds = new HashSet<>(excludedIds);
     undesiredIds.addAll(avoidedIds);
+    // A post that has followed the logs until its satellite failed lacks the fewest states.
+    if (membership.isBusyWithMassTakeover(local.postId())) {
+      membership.getPeerIds().stream().filter(postId -> !membership.hasLinkJustFallen(postId)).forEach(undesiredIds::add);
+    }
     List<Integer> postIds = placement.selectStandbys(grant.shard(), undesiredIds);
-    return postIds.isEmpty() && !avoidedIds.isEmpty()
+    return postIds.isEmpty() && !undesiredIds.equals(excludedIds)
         ? placement.selectStandbys(grant.shard(), excludedIds)
         : postIds;
   }
+
+  
 
   private void dropFailedCandidates() {
     List<Integer> failedIds =

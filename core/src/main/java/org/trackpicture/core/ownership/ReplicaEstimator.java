@@ -1,5 +1,8 @@
 package org.trackpicture.core.ownership;
 
+import java.util.stream.Collectors;
+import java.util.function.LongFunction;
+import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.trackpicture.core.cluster.ClusterView;
@@ -28,9 +31,12 @@ final class ReplicaEstimator {
   private final ClusterView view;
   private final LogReplication logs;
   private final ShardReplica replica;
+  private final LongFunction<List<TrackState>> getLiveStatesAt;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
 
-  ReplicaEstimator(ClusterView view, LogReplication logs, ShardReplica replica) {
+  /** {@code getLiveStatesAt} returns the probable live states of {@code replica} at a watermark. */
+  ReplicaEstimator(ClusterView view, LogReplication logs, ShardReplica replica, LongFunction<List<TrackState>> getLiveStatesAt) {
+    this.getLiveStatesAt = getLiveStatesAt;
     this.view = view;
     this.logs = logs;
     this.replica = replica;
@@ -53,6 +59,24 @@ final class ReplicaEstimator {
     long minMillis = view.getClusterTimeMillis() - TimeBase.LAG_BOUND_MILLIS;
     return findSavedIndex(
         Math.max(samples.getLast().timeMillis(), minMillis) - FOLLOWER_LAG_MILLIS);
+  }
+
+  /** Returns an index that every follower had reached when this post's replica stopped, or 0. */
+  long estimateIndexBeforeOutage() {
+    return samples.isEmpty() ? 0 : findSavedIndex(samples.getLast().timeMillis() - FOLLOWER_LAG_MILLIS);
+  }
+
+  /** Returns the live states at {@code index}, or none unless {@code snapshot} continues them. */
+  List<TrackState> findLiveStates(long index, LogBatch snapshot) {
+    List<TrackState> states = index == 0 ? List.of() : getLiveStatesAt.apply(index);
+    Map<String, TrackState> statesById = states.stream().collect(Collectors.toMap(TrackState::id, state -> state));
+    for (TrackState state : snapshot.states()) {
+      TrackState earlier = statesById.get(state.id());
+      if (earlier != null && earlier.version() >= state.version() && !earlier.equals(state)) {
+        return List.of();
+      }
+    }
+    return states;
   }
 
   /** Returns an index that was saved by {@code clusterTimeMillis} of another post, or 0. */

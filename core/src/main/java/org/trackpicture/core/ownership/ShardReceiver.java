@@ -50,6 +50,7 @@ final class ShardReceiver {
 
     // These belong to the task queue.
     private ShardLog log = new ShardLog();
+    private List<TrackState> seeds = List.of();
     private @Nullable TrackDecoder chunkDecoder;
     private @Nullable HiddenFactsCoder factsCoder;
     private int stateCount;
@@ -63,6 +64,8 @@ final class ShardReceiver {
     private boolean applyChunk(TransferChunk chunk) {
       if (chunkDecoder == null) {
         chunkDecoder = new TrackDecoder(settings.precision());
+        ChunkEncoder.sortSeeds(seeds).forEach(chunkDecoder::seedTrack);
+        seeds = List.of();
       }
       try {
         LogBatch batch = LogBatch.decompressBatch(chunk.batch(), chunkDecoder);
@@ -163,7 +166,7 @@ final class ShardReceiver {
         ? start.position().epoch() > 0 && start.position().equals(storedLog.getPosition())
         : !start.position().isAfter(storedLog.getPosition())) {
       completeTransfer(transfer, null);
-    } else if (start.base() == Base.STORED_LOG) {
+    } else if (start.base() == Base.STORED_LOG || (start.base() == Base.EARLIER_REPLICA && !findSeeds(transfer))) {
       rejectTransfer(transfer);
     } else if (start.base() != Base.EMPTY_SHARD) {
       counters.incrementCounter("shard_references_received");
@@ -174,11 +177,20 @@ final class ShardReceiver {
               ? previous.reportedStates
               : dissemination.getTracks(shard);
       transfer.tasks.addComputation(
-          () ->
-              states.stream()
-                  .filter(state -> !start.replacesTombstone(state, settings))
-                  .forEach(transfer.log::appendState));
+          () -> {
+            states.stream()
+                .filter(state -> state.dropped() || start.base() != Base.EARLIER_REPLICA)
+                .filter(state -> !start.replacesTombstone(state, settings))
+                .forEach(transfer.log::appendState);
+            transfer.seeds.forEach(transfer.log::appendState);
+          });
     }
+  }
+
+  /** Returns whether the history of the replica has the states from which the sender codes. */
+  private boolean findSeeds(Transfer transfer) {
+    transfer.seeds = dissemination.getLiveStatesAt(shard, transfer.start.baseIndex());
+    return TransferStart.computeBaseDigest(transfer.seeds) == transfer.start.baseDigest();
   }
 
   void onChunk(int senderId, TransferChunk chunk) {

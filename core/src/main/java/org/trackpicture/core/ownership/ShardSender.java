@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.cluster.ClusterVersions;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -95,6 +96,11 @@ final class ShardSender {
     return estimator;
   }
 
+  /** Returns whether any post can follow the log. Radios take streams instead. */
+  boolean hasFollowers() {
+    return view.hearsFastPost();
+  }
+
   /** Ends all transfers. */
   void onGrant(Grant newGrant) {
     grant = newGrant;
@@ -128,6 +134,9 @@ final class ShardSender {
     Transfer transfer = new Transfer(receiverId, epochStart);
     transfersByReceiver.put(receiverId, transfer);
     Source source = transfer.getSource();
+    if (!isAtEnd && source.position().epoch() > 0 && tryStartFromSharedStates(transfer, source)) {
+      return;
+    }
     long baseIndex = isAtEnd ? 0 : estimator.estimateIndex(receiverId, wasStandby);
     boolean isSmall = source.snapshot().states().size() <= MAX_SMALL_TRACK_COUNT;
     if (source.position().epoch() == 0 || (isSmall && !isAtEnd && baseIndex == 0)) {
@@ -140,6 +149,25 @@ final class ShardSender {
           baseIndex,
           false);
     }
+  }
+
+  /**
+   * Two posts that have lost their satellites together have followed the log until then. Changes
+   * from their common states take a fifth of the bytes, and no question.
+   */
+  private boolean tryStartFromSharedStates(Transfer transfer, Source source) {
+    if (Objects.requireNonNull(grant).clusterVersion() < ClusterVersions.V8
+        || !view.isMassTakeoverRunning()
+        || !view.isDegraded(view.getLocalPostId())
+        || !view.isDegraded(transfer.receiverId)) {
+      return false;
+    }
+    long baseIndex = estimator.estimateIndexBeforeOutage();
+    List<TrackState> seeds = estimator.findLiveStates(baseIndex, source.snapshot());
+    if (!seeds.isEmpty()) {
+      startAttempt(transfer, source, Base.EARLIER_REPLICA, baseIndex, false, seeds);
+    }
+    return !seeds.isEmpty();
   }
 
   void onRejection(int senderId, TransferRejection rejection) {
@@ -181,6 +209,10 @@ final class ShardSender {
 
   private void startAttempt(
       Transfer transfer, Source source, Base base, long baseIndex, boolean hasAllTombstones) {
+    startAttempt(transfer, source, base, baseIndex, hasAllTombstones, List.of());
+  }
+
+  private void startAttempt(Transfer transfer, Source source, Base base, long baseIndex, boolean hasAllTombstones, List<TrackState> seeds) {
     transfer.base = base;
     transfer.id = ++attemptCount;
     transfer.unsentChunks = null;
@@ -194,13 +226,15 @@ final class ShardSender {
             base,
             view.getClusterTimeMillis() + ClusterSettings.MAX_FUTURE_MILLIS,
             hasAllTombstones,
-            source.tail());
+            source.tail(),
+ seeds.isEmpty() ? 0 : baseIndex,
+ TransferStart.computeBaseDigest(seeds));
     // It leaves at once, so that the receiver takes its replica before that has later states.
     messenger.sendToMember(transfer.receiverId, start);
     if (base != Base.STORED_LOG) {
       List<TrackState> held = estimator.getStatesUpTo(baseIndex);
       transfer.tasks.addTask(
-          () -> new ChunkEncoder(start, source.snapshot(), held, settings),
+          () -> new ChunkEncoder(start, source.snapshot(), held, seeds, settings),
           chunks -> resumeChunks(transfer, chunks));
     }
   }

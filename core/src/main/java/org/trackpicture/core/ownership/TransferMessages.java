@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.replication.replica.ShardDigests;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
@@ -27,7 +28,12 @@ final class TransferMessages {
     PRESENT_REPLICA,
     /** The replica as of the receiver's {@link TransferRejection}. */
     REPORTED_REPLICA,
-    EMPTY_SHARD
+    EMPTY_SHARD,
+    /**
+     * The replica as it was at an index of the log, from cluster version 8 on. Both ends know those
+     * states, so the chunks code only their changes.
+     */
+    EARLIER_REPLICA
   }
 
   /**
@@ -39,6 +45,8 @@ final class TransferMessages {
    *     are past retention by then come from the chunks alone.
    * @param hasAllTombstones whether every tombstone comes from the chunks
    * @param tail the last entries, which the first standby serves
+   * @param baseIndex that of an {@link Base#EARLIER_REPLICA}, and else 0
+   * @param baseDigest that of its live states
    */
   @SentAs(MessageType.TRANSFER_START)
   record TransferStart(
@@ -49,8 +57,13 @@ final class TransferMessages {
       Base base,
       long retentionMillis,
       boolean hasAllTombstones,
-      List<LogEntry> tail)
-      implements GrantMessage {
+      List<LogEntry> tail,
+ long baseIndex,
+ long baseDigest) implements GrantMessage {
+    static long computeBaseDigest(List<TrackState> liveStates) {
+      return liveStates.stream().mapToLong(ShardDigests::hashState).sum();
+    }
+
     /** Returns whether the receiver ignores {@code state} in its replica. */
     boolean replacesTombstone(TrackState state, ClusterSettings settings) {
       return state.dropped()

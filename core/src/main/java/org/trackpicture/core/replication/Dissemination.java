@@ -417,6 +417,11 @@ public final class Dissemination {
     return replica.getShard(shard);
   }
 
+  /** See {@code StateHistory.getLiveStatesAt}. */
+  public List<TrackState> getLiveStatesAt(int shard, long watermark) {
+    return replica.getHistory().getLiveStatesAt(replica, shard, watermark);
+  }
+
   /** Returns the replica's state of {@code trackId}, which can be a tombstone. */
   public @Nullable TrackState findTrack(String trackId) {
     return replica.findState(trackId);

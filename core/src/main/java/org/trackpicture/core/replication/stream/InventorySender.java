@@ -65,7 +65,7 @@ final class InventorySender {
   /** {@code isAtWatermark} says that the replica has exactly the log's states at its watermark. */
   void addShard(int shard, boolean isAtWatermark) {
     removeShard(shard);
-    if (isAtWatermark && !view.isRadio(sourceId)) {
+    if (isAtWatermark && (!view.isRadio(sourceId) || view.hasLinkJustFallen(sourceId))) {
       statesAtWatermark.put(shard, context.replica().getShard(shard).getLiveStates());
     }
     unofferedShards.add(shard);

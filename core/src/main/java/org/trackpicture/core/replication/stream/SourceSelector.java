@@ -80,7 +80,7 @@ final class SourceSelector {
     }
     int keptId = view.getRoster().isMember(currentId) ? currentId : NONE;
     Grant grant = view.getGrant(shard);
-    if (grant == null) {
+    if (grant == null || view.isMassTakeoverRunning()) {
       return keptId;
     }
     boolean isStandbyAlive = view.isAlive(grant.standby());

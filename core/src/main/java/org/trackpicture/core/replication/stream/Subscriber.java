@@ -186,6 +186,10 @@ final class Subscriber {
       // it.
       rateSettledMillis = nowMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS;
     }
+    if (view.isMassTakeoverRunning() && view.hasLinkJustFallen(view.getLocalPostId())) {
+      // The replica stays at the watermarks of the logs until the streams open.
+      rateSettledMillis = Math.max(rateSettledMillis, nowMillis);
+    }
     boolean hasSources =
         subscribes && (nowMillis >= rateSettledMillis || relaySelector.getRelayId() != NONE);
     followRelayChange();
