@@ -119,7 +119,9 @@ public interface ClusterView {
     return true;
   }
 
-  /** Returns whether the posts that are left after the loss of all fast ones still replace those. */
+  /**
+   * Returns whether the posts that are left after the loss of all fast ones still replace those.
+   */
   default boolean isMassTakeoverRunning() {
     return false;
   }

@@ -29,7 +29,11 @@ final class MassTakeover {
       endMillis = nowMillis + TIMEOUT_MILLIS;
       return;
     }
-    for (int shard = 0; shard < shardCount && nowMillis < endMillis; shard++) {
+    // A site that is cut off continues in the groups that it has.
+    if (nowMillis >= endMillis || !view.hasQuorumContact()) {
+      return;
+    }
+    for (int shard = 0; shard < shardCount; shard++) {
       Grant grant = view.getGrant(shard);
       List<Integer> memberIds = grant == null ? List.of() : grant.getMemberIds();
       if (!memberIds.stream().allMatch(view::isRadio)) {

@@ -199,9 +199,13 @@ public final class Membership implements ClusterView {
     return announcement != null && announcement.lagMillis() > 0;
   }
 
-  /** Returns whether this post has just lost all fast posts, and knows too few radios for a quorum. */
+  /**
+   * Returns whether this post has just lost all fast posts, and knows too few radios for a quorum.
+   */
   public boolean awaitsRadioSessions() {
-    return links.isFailingOver() && links.hasLostFastPosts() && !getRoster().isQuorum(postId -> isRadio(postId) && isAvailable(postId));
+    return links.isFailingOver()
+        && links.hasLostFastPosts()
+        && !getRoster().isQuorum(postId -> isRadio(postId) && isAvailable(postId));
   }
 
   /** See {@link Links#hasLostFastPosts}. */

@@ -291,9 +291,10 @@ public final class PlacementPlanner {
       return true;
     }
     if (links.hasLostFastPosts()) {
- return false;
- }
-    return links.isFailingOver() || membership.getReachability().hearsRelayedRadio()
+      return false;
+    }
+    return links.isFailingOver()
+        || membership.getReachability().hearsRelayedRadio()
         || localPost.getPeerIds().stream()
             .anyMatch(
                 peerId ->

@@ -1,6 +1,5 @@
 package org.trackpicture.core.consensus;
 
-import org.trackpicture.core.link.Channel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import org.trackpicture.core.consensus.ConsensusMessages.Vote;
 import org.trackpicture.core.consensus.ConsensusMessages.Votes;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.Messenger;
 
@@ -174,14 +174,17 @@ public final class Proposer {
       if (attempt.phase == Phase.BACKING_OFF ? isDue : isObsolete) {
         startPhase(attempt, new Ballot(++attempt.highestRound, localPost.getIncarnation()), null);
       }
-      if (isRoundDue && (attempt.phase == Phase.PREPARING || attempt.phase == Phase.ACCEPTING)
+      if (isRoundDue
+          && (attempt.phase == Phase.PREPARING || attempt.phase == Phase.ACCEPTING)
           && (isDue || attempt.askedVoterIds.isEmpty())) {
         addProposals(attempt, proposalsByVoter);
       }
     }
     if (!proposalsByVoter.isEmpty()) {
       if (membership.isMassTakeoverRunning()) {
-        nextRoundMillis = clock.getMonotonicMillis() + proposalsByVoter.size() * ROUND_SPACING_BITS / links.getMeasuredKbps();
+        nextRoundMillis =
+            clock.getMonotonicMillis()
+                + proposalsByVoter.size() * ROUND_SPACING_BITS / links.getMeasuredKbps();
       }
       int version = localPost.getRoster().version();
       long digest = KnownIncarnations.computeDigest(localPost);
@@ -196,7 +199,12 @@ public final class Proposer {
   private boolean isRoundDue() {
     long lateMillis = clock.getMonotonicMillis() - nextRoundMillis;
     return lateMillis >= MAX_COPY_WAIT_MILLIS
-        || (lateMillis >= 0 && localPost.getPeerIds().stream().noneMatch(peerId -> links.isHeard(peerId) && links.getQueuedBytes(peerId, Channel.LOG) > MAX_SMALL_QUEUE_BYTES));
+        || (lateMillis >= 0
+            && localPost.getPeerIds().stream()
+                .noneMatch(
+                    peerId ->
+                        links.isHeard(peerId)
+                            && links.getQueuedBytes(peerId, Channel.LOG) > MAX_SMALL_QUEUE_BYTES));
   }
 
   private Attempt resumeAttempt(int register, int instance) {

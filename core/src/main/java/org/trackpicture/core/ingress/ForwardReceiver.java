@@ -1,9 +1,9 @@
 package org.trackpicture.core.ingress;
 
-import org.trackpicture.core.cluster.ClusterVersions;
 import java.util.List;
 import java.util.function.Consumer;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.messaging.Messenger;
@@ -42,7 +42,9 @@ public final class ForwardReceiver {
 
   private void onForward(int senderId, Forward forward, boolean isUrgent) {
     ShardRequests requests = forward.requests();
-    Consumer<ForwardAnswer> answerSender = sessions.createAnswerSender(senderId, isUrgent && membership.getRoster().clusterVersion() >= ClusterVersions.V8);
+    Consumer<ForwardAnswer> answerSender =
+        sessions.createAnswerSender(
+            senderId, isUrgent && membership.getRoster().clusterVersion() >= ClusterVersions.V8);
     Consumer<List<Result>> onResults =
         results -> {
           long nowMillis = clock.getMonotonicMillis();

@@ -59,7 +59,10 @@ final class ForwardSessions {
           type,
           Function.identity(),
           (senderId, reader) ->
-              handler.handleForward(senderId, getFormat(senderId, type).readForward(reader), type == MessageType.FORWARD_DECISIONS));
+              handler.handleForward(
+                  senderId,
+                  getFormat(senderId, type).readForward(reader),
+                  type == MessageType.FORWARD_DECISIONS));
     }
   }
 
@@ -79,8 +82,13 @@ final class ForwardSessions {
   }
 
   void registerAnswerHandler(Messenger.Handler<ForwardAnswer> handler) {
-    for (MessageType type : List.of(MessageType.FORWARD_ANSWER, MessageType.FORWARD_DECISIONS_ANSWER)) {
-      messenger.registerHandler(type, Function.identity(), (senderId, reader) -> handler.handleMessage(senderId, getAnswerFormat(senderId, type).readAnswer(reader)));
+    for (MessageType type :
+        List.of(MessageType.FORWARD_ANSWER, MessageType.FORWARD_DECISIONS_ANSWER)) {
+      messenger.registerHandler(
+          type,
+          Function.identity(),
+          (senderId, reader) ->
+              handler.handleMessage(senderId, getAnswerFormat(senderId, type).readAnswer(reader)));
     }
   }
 

@@ -322,8 +322,7 @@ public final class Ingress {
     Route route = router.getRoute(batch.shard, batch.terms.allowsProxy());
     if (route == null) {
       batch.refusal = null;
-      if (!batch.hasOpenCopy()
-          && (isCutOff() || !expectsOwner(batch, nowMillis))) {
+      if (!batch.hasOpenCopy() && (isCutOff() || !expectsOwner(batch, nowMillis))) {
         refuseBatch(batch);
       }
       return;
@@ -367,7 +366,8 @@ public final class Ingress {
           new Forward(
               batch.id, batch.baseMillis, proxyTimeoutMillis, batch.openCopy(route.target()));
       fairOrder.onServed(batch.rank);
-      admission.consumeCredit(batch, targetId, sessions.sendForward(targetId, forward, batch.isUrgent()));
+      admission.consumeCredit(
+          batch, targetId, sessions.sendForward(targetId, forward, batch.isUrgent()));
     }
   }
 

@@ -1,9 +1,9 @@
 package org.trackpicture.core.ingress;
 
-import org.trackpicture.core.cluster.Grant;
 import java.util.HashMap;
 import java.util.Map;
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.TimeBase;
 
@@ -27,11 +27,9 @@ final class RadioQuota {
   private static final int MAX_WAIT_MILLIS = 1_000;
 
   private final ClusterView view;
-  
+
   private final int localId;
   private final Interval refreshInterval = new Interval();
-
-  
 
   /** By receiver, when the bytes sent so far will have used up their time. */
   private final Map<Integer, Double> idleAtMillisByPeer = new HashMap<>();
@@ -45,7 +43,7 @@ final class RadioQuota {
 
   RadioQuota(ClusterView view) {
     this.view = view;
-    
+
     localId = view.getLocalPostId();
   }
 
@@ -54,7 +52,7 @@ final class RadioQuota {
     if (!refreshInterval.isDue(nowMillis, TimeBase.REFRESH_INTERVAL_MILLIS)) {
       return;
     }
-    
+
     if (view.hearsFastPost()) {
       radioCount = 0;
       return;
@@ -63,7 +61,6 @@ final class RadioQuota {
         view.getRoster()
             .selectMembers(postId -> view.isRadio(postId) && view.isReachable(postId))
             .cardinality();
-    
   }
 
   private boolean appliesTo(int receiverId) {
@@ -78,10 +75,15 @@ final class RadioQuota {
 
   boolean hasRoom(int shard, int targetId) {
     int receiverId = getReceiverId(shard, targetId);
-    return !delaysTakeovers(shard, targetId) && (!appliesTo(receiverId) || Math.max(idleAtMillis, idleAtMillisByPeer.getOrDefault(receiverId, 0.0)) <= nowMillis + getBurstMillis(shard));
+    return !delaysTakeovers(shard, targetId)
+        && (!appliesTo(receiverId)
+            || Math.max(idleAtMillis, idleAtMillisByPeer.getOrDefault(receiverId, 0.0))
+                <= nowMillis + getBurstMillis(shard));
   }
 
-  /** The shard that has waited longest may borrow the most, so that a quiet one is not crowded out. */
+  /**
+   * The shard that has waited longest may borrow the most, so that a quiet one is not crowded out.
+   */
   private long getBurstMillis(int shard) {
     long waitMillis = nowMillis - sentAtMillisByShard.getOrDefault(shard, 0L);
     return MIN_BURST_MILLIS + Math.min(MAX_WAIT_MILLIS, waitMillis / 3);
@@ -90,7 +92,9 @@ final class RadioQuota {
   private boolean delaysTakeovers(int shard, int targetId) {
     Grant grant = view.isMassTakeoverRunning() ? view.getGrant(shard) : null;
     return grant != null
-        && (view.isBusyWithMassTakeover(localId) || view.isBusyWithMassTakeover(targetId) || grant.getMemberIds().stream().anyMatch(view::isBusyWithMassTakeover));
+        && (view.isBusyWithMassTakeover(localId)
+            || view.isBusyWithMassTakeover(targetId)
+            || grant.getMemberIds().stream().anyMatch(view::isBusyWithMassTakeover));
   }
 
   /** Returns how many requests may wait. Any more could not leave in time. */
@@ -105,9 +109,12 @@ final class RadioQuota {
     int receiverId = getReceiverId(shard, targetId);
     if (appliesTo(receiverId)) {
       sentAtMillisByShard.put(shard, nowMillis);
-      int bitCount = targetId == localId ? requestCount * BITS_PER_ENTRY_UPDATE : Byte.SIZE * byteCount;
+      int bitCount =
+          targetId == localId ? requestCount * BITS_PER_ENTRY_UPDATE : Byte.SIZE * byteCount;
       idleAtMillis = addBits(idleAtMillis, requestCount * BITS_PER_UPDATE, localId);
-      idleAtMillisByPeer.put(receiverId, addBits(idleAtMillisByPeer.getOrDefault(receiverId, 0.0), bitCount, receiverId));
+      idleAtMillisByPeer.put(
+          receiverId,
+          addBits(idleAtMillisByPeer.getOrDefault(receiverId, 0.0), bitCount, receiverId));
     }
   }
 

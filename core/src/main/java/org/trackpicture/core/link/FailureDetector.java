@@ -129,7 +129,8 @@ final class FailureDetector {
   }
 
   /**
-   * Makes the peer unheard until it answers, as at the start of this process. One that {@code isLost} gets only rare probes.
+   * Makes the peer unheard until it answers, as at the start of this process. One that {@code
+   * isLost} gets only rare probes.
    */
   void forgetContact(boolean isLost) {
     isSilent |= isLost;

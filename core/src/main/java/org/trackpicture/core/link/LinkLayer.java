@@ -1,6 +1,5 @@
 package org.trackpicture.core.link;
 
-import org.trackpicture.core.cluster.ClusterVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -8,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.Clock;
@@ -193,7 +193,7 @@ public final class LinkLayer implements Links {
           || (current.isSlow() && !previous.isSlow() && !isSessionIrreplaceable(link.peer.id))) {
         link.suspendUntil(
             expectsRelay && current.isSlow() ? turnMillis : activeMillis + DRAIN_MILLIS / 2);
-        
+
         turnMillis += RESUMPTION_SPACING_BITS / current.configuredKbps;
       } else {
         link.followSelectedPath(nowMillis, activeMillis);
@@ -286,7 +286,7 @@ public final class LinkLayer implements Links {
         if (bearers.hasBackup()) {
           link.peer.paths.transmitDueProbes(activeMillis);
         }
-        
+
         link.runTimers(nowMillis, activeMillis);
         link.peer.isUnheard =
             isDownlinkSilent && link.peer.detector.isOverdueBySharedInterest(activeMillis);
@@ -305,17 +305,22 @@ public final class LinkLayer implements Links {
     }
   }
 
-  /** Radios of which some are on backup bearers all talk to each other once no fast post is left. */
+  /**
+   * Radios of which some are on backup bearers all talk to each other once no fast post is left.
+   */
   private void updateBackupMesh() {
     boolean hasMesh = false;
     int radioCount = 1;
     for (Peer peer : peers) {
-      peer.detector.setBackupMesh(peer.isInBackupMesh() && roster.clusterVersion() >= ClusterVersions.V8);
+      peer.detector.setBackupMesh(
+          peer.isInBackupMesh() && roster.clusterVersion() >= ClusterVersions.V8);
       hasMesh |= peer.isInBackupMesh();
       radioCount += peer.isSlow() && !peer.detector.isSilent() ? 1 : 0;
     }
     for (Peer peer : peers) {
-      peer.meshPictureLimit.setLink(Math.min(peer.getLinkKbps(), getMeasuredKbps()), hasMesh && peer.isSlow() ? radioCount : 0);
+      peer.meshPictureLimit.setLink(
+          Math.min(peer.getLinkKbps(), getMeasuredKbps()),
+          hasMesh && peer.isSlow() ? radioCount : 0);
     }
   }
 

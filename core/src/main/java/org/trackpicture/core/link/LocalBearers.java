@@ -46,8 +46,8 @@ final class LocalBearers {
   private static final long MAX_RETURN_DELAY_MILLIS = 40_000;
 
   /**
-   * A post that has carried on without any fast post holds roles, which the returning posts overload
-   * within seconds.
+   * A post that has carried on without any fast post holds roles, which the returning posts
+   * overload within seconds.
    */
   private static final int STRANDED_DELAY_DIVISOR = 5;
 
@@ -126,11 +126,13 @@ final class LocalBearers {
 
   /** See {@link Links#hasLostFastPosts}. */
   boolean hasLostFastPosts(List<Peer> peers) {
-    return currentIndex > 0 && missesFastPostsSince(peers, failedAtMillis - TimeBase.HEARTBEAT_MILLIS);
+    return currentIndex > 0
+        && missesFastPostsSince(peers, failedAtMillis - TimeBase.HEARTBEAT_MILLIS);
   }
 
   private boolean missesFastPostsSince(List<Peer> peers, long sinceMillis) {
-    return !hasFastContactSince(peers, sinceMillis) && peers.stream().anyMatch(peer -> peer.paths.hasFastEndFrom(currentIndex));
+    return !hasFastContactSince(peers, sinceMillis)
+        && peers.stream().anyMatch(peer -> peer.paths.hasFastEndFrom(currentIndex));
   }
 
   private static boolean hasFastContactSince(List<Peer> peers, long sinceMillis) {
@@ -167,7 +169,10 @@ final class LocalBearers {
 
   /** Leaves a bearer that has failed, or returns to an earlier one that is stable again. */
   void updateCurrent(List<Peer> peers, long nowMillis) {
-    isStranded |= currentIndex > 0 && !isFailingOver(nowMillis) && missesFastPostsSince(peers, nowMillis - TimeBase.VOTE_BOUND_MILLIS);
+    isStranded |=
+        currentIndex > 0
+            && !isFailingOver(nowMillis)
+            && missesFastPostsSince(peers, nowMillis - TimeBase.VOTE_BOUND_MILLIS);
     int stableIndex = currentIndex;
     int alternativeIndex = currentIndex;
     int maxLaterCount = 0;
@@ -191,7 +196,8 @@ final class LocalBearers {
       }
       if (index >= currentIndex || index != alternativeIndex) {
         unstableAtMillis[index] = nowMillis;
-      } else if (nowMillis - unstableAtMillis[index] > returnDelayMillis / (isStranded ? STRANDED_DELAY_DIVISOR : 1)) {
+      } else if (nowMillis - unstableAtMillis[index]
+          > returnDelayMillis / (isStranded ? STRANDED_DELAY_DIVISOR : 1)) {
         stableIndex = index;
       }
     }

@@ -183,7 +183,9 @@ final class PathSelector {
 
   /** Returns whether a path leads from that bearer to a fast one of the peer. */
   boolean hasFastEndFrom(int bearerIndex) {
-    return paths.stream().anyMatch(path -> path.pair.local() == bearerIndex && path.remoteKbps >= AccessLink.SLOW_KBPS);
+    return paths.stream()
+        .anyMatch(
+            path -> path.pair.local() == bearerIndex && path.remoteKbps >= AccessLink.SLOW_KBPS);
   }
 
   /** Probes every path at once, because the peer can have changed its bearer too. */

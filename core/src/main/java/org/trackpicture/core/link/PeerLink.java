@@ -1,7 +1,7 @@
 package org.trackpicture.core.link;
 
-import java.util.function.BooleanSupplier;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.TimeBase;
@@ -31,7 +31,6 @@ final class PeerLink {
   final Peer peer;
   final CapacityMeter capacityMeter;
 
-  
   private final LinkContext context;
   private Session session;
   private long resumptionMillis = NOT_SUSPENDED;

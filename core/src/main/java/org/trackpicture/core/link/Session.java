@@ -79,7 +79,10 @@ final class Session {
     double balanceBytes =
         peer.pacer.getBalanceBytes(nowMillis) * Math.min(1, uplinkKbps / peer.getGrantedKbps());
     // A backup cannot continue a stream to which the relay has added a frame after the request.
-    if (balanceBytes < 0 || peer.isUnheard || !peer.meshPictureLimit.isOpen(nowMillis) || isBlocked(Channel.PICTURE)) {
+    if (balanceBytes < 0
+        || peer.isUnheard
+        || !peer.meshPictureLimit.isOpen(nowMillis)
+        || isBlocked(Channel.PICTURE)) {
       return 0;
     }
     long segmentCount =
@@ -136,8 +139,15 @@ final class Session {
       }
       long pictureBytes = outbound.getQueuedBytes(Channel.PICTURE);
       // Control segments stay small, because they are sent twice.
-      segment = outbound.createSegment(priority, isControl ? priority : isAheadOfShare || holdsPicture ? Channel.REQUEST : Channel.PICTURE, nowMillis);
-      peer.meshPictureLimit.addBytes(pictureBytes - outbound.getQueuedBytes(Channel.PICTURE), nowMillis);
+      segment =
+          outbound.createSegment(
+              priority,
+              isControl
+                  ? priority
+                  : isAheadOfShare || holdsPicture ? Channel.REQUEST : Channel.PICTURE,
+              nowMillis);
+      peer.meshPictureLimit.addBytes(
+          pictureBytes - outbound.getQueuedBytes(Channel.PICTURE), nowMillis);
       transmitDatagram(segment, null, nowMillis);
       // A repair of this segment alone would be a third copy.
       if (!isRepeated(segment, priority)
@@ -243,7 +253,8 @@ final class Session {
 
   private boolean isPacerOpen(boolean isUrgent) {
     // Among many radios, heartbeats alone can use up the share of a peer's downlink.
-    return (peer.pacer.isOpen(isUrgent) || (isUrgent && peer.isInBackupMesh())) && peer.getAccessLink().isOpen(isUrgent);
+    return (peer.pacer.isOpen(isUrgent) || (isUrgent && peer.isInBackupMesh()))
+        && peer.getAccessLink().isOpen(isUrgent);
   }
 
   private boolean isSegmentDue(long nowMillis) {

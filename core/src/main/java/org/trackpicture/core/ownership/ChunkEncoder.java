@@ -1,9 +1,8 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.ownership.TransferMessages.Base;
-import java.util.Comparator;
-import java.util.Collection;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.facts.ShardRecord;
 import org.trackpicture.core.facts.ShardRecords;
 import org.trackpicture.core.facts.StoredFacts;
+import org.trackpicture.core.ownership.TransferMessages.Base;
 import org.trackpicture.core.ownership.TransferMessages.TransferChunk;
 import org.trackpicture.core.ownership.TransferMessages.TransferStart;
 import org.trackpicture.core.track.TrackState;
@@ -37,7 +37,12 @@ final class ChunkEncoder {
   private final @Nullable HiddenFactsCoder factsCoder;
 
   /** {@code seeds} are the live states of a {@link Base#EARLIER_REPLICA}, and else empty. */
-  ChunkEncoder(TransferStart start, LogBatch snapshot, List<TrackState> held, List<TrackState> seeds, ClusterSettings settings) {
+  ChunkEncoder(
+      TransferStart start,
+      LogBatch snapshot,
+      List<TrackState> held,
+      List<TrackState> seeds,
+      ClusterSettings settings) {
     this.start = start;
     this.snapshot = snapshot;
     Set<TrackState> heldStates = new HashSet<>(held);
@@ -71,7 +76,9 @@ final class ChunkEncoder {
 
   /** Returns {@code states} in the order in which both ends seed their codecs. */
   static List<TrackState> sortSeeds(Collection<TrackState> states) {
-    return states.stream().sorted(Comparator.comparing(TrackState::id, TrackEncoder.ID_ORDER)).toList();
+    return states.stream()
+        .sorted(Comparator.comparing(TrackState::id, TrackEncoder.ID_ORDER))
+        .toList();
   }
 
   /**

@@ -176,7 +176,11 @@ final class OwnerRole {
   void sequenceRequests(ShardRequests submitted, Consumer<List<Result>> onResults) {
     List<Request> requests = submitted.requests();
     long unsavedCount = getUnsavedCount();
-    if (unsavedCount > getUnsavedLimit() || pendingResults.size() > MAX_UNSAVED_UPDATE_COUNT) {
+    // Reports that were sequenced at a faster link's rate must not keep an alert out.
+    if ((unsavedCount > getUnsavedLimit()
+            && (unsavedCount > MAX_UNSAVED_UPDATE_COUNT
+                || !requests.stream().allMatch(this::isUrgent)))
+        || pendingResults.size() > MAX_UNSAVED_UPDATE_COUNT) {
       Result refusal = UNSAVED_BACKLOG.createRefusal(OVERLOADED, grant.shard(), unsavedCount);
       onResults.accept(submitted.repeatResult(refusal));
       return;

@@ -151,7 +151,11 @@ public final class OwnershipFactory {
 
   ShardSender createShardSender(StoredLog storedLog) {
     ReplicaEstimator estimator =
-        new ReplicaEstimator(membership, logs, dissemination.getShardReplica(storedLog.getShard()), watermark -> dissemination.getLiveStatesAt(storedLog.getShard(), watermark));
+        new ReplicaEstimator(
+            membership,
+            logs,
+            dissemination.getShardReplica(storedLog.getShard()),
+            watermark -> dissemination.getLiveStatesAt(storedLog.getShard(), watermark));
     return new ShardSender(
         background, settings, messenger, membership, pacer, estimator, storedLog);
   }

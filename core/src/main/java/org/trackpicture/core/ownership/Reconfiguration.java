@@ -174,7 +174,8 @@ final class Reconfiguration {
   private boolean defersToPartner() {
     return membership.isRadio(local.postId())
         && localFastMillis > clock.getMonotonicMillis() - PartnerMonitor.DEFERRAL_MILLIS
-        && ((localFastMillis > clock.getMonotonicMillis() - TimeBase.ROUND_TRIP_BOUND_MILLIS && !membership.hasLostFastPosts())
+        && ((localFastMillis > clock.getMonotonicMillis() - TimeBase.ROUND_TRIP_BOUND_MILLIS
+                && !membership.hasLostFastPosts())
             || membership.getPlanner().hearsFastPost())
         && partners.stream()
             .anyMatch(
@@ -281,7 +282,8 @@ final class Reconfiguration {
    * again, and all copies would go to the few radios that were heard first.
    */
   private boolean awaitsOtherRadios(Verdict worst) {
-    return !membership.hearsFastPost() && (worst == Verdict.SILENT || membership.awaitsRadioSessions());
+    return !membership.hearsFastPost()
+        && (worst == Verdict.SILENT || membership.awaitsRadioSessions());
   }
 
   /** An impaired or degraded owner that renews its grant would outrun the copy of each takeover. */
@@ -408,15 +410,15 @@ final class Reconfiguration {
     undesiredIds.addAll(avoidedIds);
     // A post that has followed the logs until its satellite failed lacks the fewest states.
     if (membership.isBusyWithMassTakeover(local.postId())) {
-      membership.getPeerIds().stream().filter(postId -> !membership.hasLinkJustFallen(postId)).forEach(undesiredIds::add);
+      membership.getPeerIds().stream()
+          .filter(postId -> !membership.hasLinkJustFallen(postId))
+          .forEach(undesiredIds::add);
     }
     List<Integer> postIds = placement.selectStandbys(grant.shard(), undesiredIds);
     return postIds.isEmpty() && !undesiredIds.equals(excludedIds)
         ? placement.selectStandbys(grant.shard(), excludedIds)
         : postIds;
   }
-
-  
 
   private void dropFailedCandidates() {
     List<Integer> failedIds =

@@ -1,10 +1,10 @@
 package org.trackpicture.core.ownership;
 
-import java.util.stream.Collectors;
-import java.util.function.LongFunction;
-import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.log.LogReplication;
@@ -35,7 +35,11 @@ final class ReplicaEstimator {
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
 
   /** {@code getLiveStatesAt} returns the probable live states of {@code replica} at a watermark. */
-  ReplicaEstimator(ClusterView view, LogReplication logs, ShardReplica replica, LongFunction<List<TrackState>> getLiveStatesAt) {
+  ReplicaEstimator(
+      ClusterView view,
+      LogReplication logs,
+      ShardReplica replica,
+      LongFunction<List<TrackState>> getLiveStatesAt) {
     this.getLiveStatesAt = getLiveStatesAt;
     this.view = view;
     this.logs = logs;
@@ -63,13 +67,16 @@ final class ReplicaEstimator {
 
   /** Returns an index that every follower had reached when this post's replica stopped, or 0. */
   long estimateIndexBeforeOutage() {
-    return samples.isEmpty() ? 0 : findSavedIndex(samples.getLast().timeMillis() - FOLLOWER_LAG_MILLIS);
+    return samples.isEmpty()
+        ? 0
+        : findSavedIndex(samples.getLast().timeMillis() - FOLLOWER_LAG_MILLIS);
   }
 
   /** Returns the live states at {@code index}, or none unless {@code snapshot} continues them. */
   List<TrackState> findLiveStates(long index, LogBatch snapshot) {
     List<TrackState> states = index == 0 ? List.of() : getLiveStatesAt.apply(index);
-    Map<String, TrackState> statesById = states.stream().collect(Collectors.toMap(TrackState::id, state -> state));
+    Map<String, TrackState> statesById =
+        states.stream().collect(Collectors.toMap(TrackState::id, state -> state));
     for (TrackState state : snapshot.states()) {
       TrackState earlier = statesById.get(state.id());
       if (earlier != null && earlier.version() >= state.version() && !earlier.equals(state)) {

@@ -166,7 +166,8 @@ final class ShardReceiver {
         ? start.position().epoch() > 0 && start.position().equals(storedLog.getPosition())
         : !start.position().isAfter(storedLog.getPosition())) {
       completeTransfer(transfer, null);
-    } else if (start.base() == Base.STORED_LOG || (start.base() == Base.EARLIER_REPLICA && !findSeeds(transfer))) {
+    } else if (start.base() == Base.STORED_LOG
+        || (start.base() == Base.EARLIER_REPLICA && !findSeeds(transfer))) {
       rejectTransfer(transfer);
     } else if (start.base() != Base.EMPTY_SHARD) {
       counters.incrementCounter("shard_references_received");

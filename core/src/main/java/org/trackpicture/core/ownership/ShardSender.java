@@ -1,12 +1,12 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.cluster.ClusterVersions;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.codec.TrackEncoder;
@@ -212,7 +212,13 @@ final class ShardSender {
     startAttempt(transfer, source, base, baseIndex, hasAllTombstones, List.of());
   }
 
-  private void startAttempt(Transfer transfer, Source source, Base base, long baseIndex, boolean hasAllTombstones, List<TrackState> seeds) {
+  private void startAttempt(
+      Transfer transfer,
+      Source source,
+      Base base,
+      long baseIndex,
+      boolean hasAllTombstones,
+      List<TrackState> seeds) {
     transfer.base = base;
     transfer.id = ++attemptCount;
     transfer.unsentChunks = null;
@@ -227,8 +233,8 @@ final class ShardSender {
             view.getClusterTimeMillis() + ClusterSettings.MAX_FUTURE_MILLIS,
             hasAllTombstones,
             source.tail(),
- seeds.isEmpty() ? 0 : baseIndex,
- TransferStart.computeBaseDigest(seeds));
+            seeds.isEmpty() ? 0 : baseIndex,
+            TransferStart.computeBaseDigest(seeds));
     // It leaves at once, so that the receiver takes its replica before that has later states.
     messenger.sendToMember(transfer.receiverId, start);
     if (base != Base.STORED_LOG) {

@@ -84,7 +84,10 @@ final class StandbyStream {
           for (Incarnation standby : grant.standbys()) {
             boolean isAtEnd = standbysAtEnd.contains(standby);
             boolean wasStandby = previousStandbys.contains(standby);
-            boolean needsTail = standby.equals(grant.standby()) && !(isAtEnd && wasStandby) && sender.hasFollowers();
+            boolean needsTail =
+                standby.equals(grant.standby())
+                    && !(isAtEnd && wasStandby)
+                    && sender.hasFollowers();
             Source source = new Source(entry.previous(), snapshot, needsTail ? tail : startEntries);
             storedLog.runAfterSync(
                 () -> {

@@ -1,6 +1,5 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.replication.replica.ShardDigests;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.trackpicture.core.ownership.ShardMessages.GrantMessage;
 import org.trackpicture.core.ownership.ShardMessages.ShardMessage;
 import org.trackpicture.core.replication.log.LogEntry;
 import org.trackpicture.core.replication.log.LogPosition;
+import org.trackpicture.core.replication.replica.ShardDigests;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.Hashes;
@@ -58,8 +58,9 @@ final class TransferMessages {
       long retentionMillis,
       boolean hasAllTombstones,
       List<LogEntry> tail,
- long baseIndex,
- long baseDigest) implements GrantMessage {
+      long baseIndex,
+      long baseDigest)
+      implements GrantMessage {
     static long computeBaseDigest(List<TrackState> liveStates) {
       return liveStates.stream().mapToLong(ShardDigests::hashState).sum();
     }

@@ -130,7 +130,8 @@ public final class Agent implements Closeable {
             router,
             settings.workload().retriesReports(),
             new HttpTransport(submitters, sensorLoops, recorder, clock));
-    urgentRequests = new UrgentRequests(recorder, clock::getMillis, router, new UrgentHttpTransport(probe));
+    urgentRequests =
+        new UrgentRequests(recorder, clock::getMillis, router, new UrgentHttpTransport(probe));
     consoles = createConsoles(plans, connectors);
     referenceConsoles = createConsoles(ConsolePlanner.planReferenceConsoles(plans), connectors);
   }
@@ -284,7 +285,11 @@ public final class Agent implements Closeable {
   @SuppressWarnings("FutureReturnValueIgnored") // The tasks end with the timer.
   private void startTimers() {
     if (urgentRequests.isEnabled() && settings.hasAllSensors()) {
-      timer.scheduleAtFixedRate(urgentRequests::submitNextRequest, 0, UrgentRequests.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      timer.scheduleAtFixedRate(
+          urgentRequests::submitNextRequest,
+          0,
+          UrgentRequests.INTERVAL_MILLIS,
+          TimeUnit.MILLISECONDS);
     }
     // Posts are polled in turn, so a new grant is seen soon after the first post learns it.
     List<Integer> postIndexes =

@@ -171,7 +171,7 @@ public final class Recorder {
   private boolean isSampled(String trackId) {
     return Math.floorMod(Hashes.combineHashes(1, trackId.hashCode()), run.sampling()) == 0
         && !isBorderTrack(trackId)
- && !trackId.contains(UrgentRequests.ID_PART);
+        && !trackId.contains(UrgentRequests.ID_PART);
   }
 
   boolean isBorderTrack(String trackId) {

@@ -10,7 +10,8 @@ import org.trackpicture.lab.cluster.LabJson;
 record UrgentHttpTransport(ClusterProbe probe) implements UrgentRequests.Transport {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // A failure completes with an empty status.
-  public void submitUrgentRequest(UrgentRequests.Submission submission, Consumer<Boolean> onResult) {
+  public void submitUrgentRequest(
+      UrgentRequests.Submission submission, Consumer<Boolean> onResult) {
     submitRequest(submission).thenAccept(status -> onResult.accept(status.equals("saved")));
   }
 
@@ -22,9 +23,11 @@ record UrgentHttpTransport(ClusterProbe probe) implements UrgentRequests.Transpo
             .put("lat", UrgentRequests.LATITUDE_DEGREES)
             .put("lon", UrgentRequests.LONGITUDE_DEGREES);
     if (!submission.isAlert()) {
-      return probe.submitJson(submission.postIndex(), "PUT", "/v1/tracks/" + submission.trackId(), body);
+      return probe.submitJson(
+          submission.postIndex(), "PUT", "/v1/tracks/" + submission.trackId(), body);
     }
     body.put("track_id", submission.trackId()).put("cot_type", UrgentRequests.ALERT_TYPE);
-    return probe.submitJson(submission.postIndex(), "POST", "/v1/reports", LabJson.MAPPER.createArrayNode().add(body));
+    return probe.submitJson(
+        submission.postIndex(), "POST", "/v1/reports", LabJson.MAPPER.createArrayNode().add(body));
   }
 }

@@ -47,7 +47,8 @@ public record FaultImpact(
                         report ->
                             windows.get(index).contains(report.sentMillis())
                                 && context.health().isAtHealthyPost(report)),
- UrgentResults.getFailedFraction(context.history(), windows.get(index)::contains)))
+                    UrgentResults.getFailedFraction(
+                        context.history(), windows.get(index)::contains)))
         .toList();
   }
 

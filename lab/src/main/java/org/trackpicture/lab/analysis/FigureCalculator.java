@@ -138,8 +138,10 @@ public final class FigureCalculator {
       case STANDBY_REPLACEMENT_MAX_MS -> findTakeover(false);
       case BEARER_FAILOVER_MAX_MS -> analysis.failovers().maxMillis();
       case FALSE_FAILOVER_COUNT -> (double) analysis.failovers().falseCount();
-      case URGENT_FAILED_FRACTION -> UrgentResults.getFailedFraction(analysis.history(), sentMillis -> true);
-      case URGENT_SUBMIT_TO_SAVED_P99_MS -> UrgentResults.getLatencyPercentile(analysis.history(), 99);
+      case URGENT_FAILED_FRACTION ->
+          UrgentResults.getFailedFraction(analysis.history(), sentMillis -> true);
+      case URGENT_SUBMIT_TO_SAVED_P99_MS ->
+          UrgentResults.getLatencyPercentile(analysis.history(), 99);
       case FALSE_TAKEOVER_COUNT -> analysis.falseTakeovers().size();
       case SHARD_STALL_MAX_MS -> findStall(home -> true);
       case SHARD_STALL_SINCE_LOSS_MAX_MS -> analysis.stallSinceLossMillis();

@@ -74,7 +74,8 @@ public final class ClusterProbe {
   }
 
   /** Completes with the status of the first result, or with an empty string if there is none. */
-  public CompletableFuture<String> submitJson(int postIndex, String method, String path, JsonNode body) {
+  public CompletableFuture<String> submitJson(
+      int postIndex, String method, String path, JsonNode body) {
     HttpRequest request =
         HttpRequest.newBuilder(createRequest(postIndex, path), (name, value) -> true)
             .header("Content-Type", "application/json")

@@ -42,7 +42,8 @@ public sealed interface Event {
   record MergeSeen(int atMillis, String aliasId, String primaryId) implements Event {}
 
   /** The result of an alert or a decision. */
-  record UrgentResult(int atMillis, int postIndex, int sentMillis, boolean saved) implements Event {}
+  record UrgentResult(int atMillis, int postIndex, int sentMillis, boolean saved)
+      implements Event {}
 
   /** A post's status showed that it has left its first bearer. */
   record BackupBearerUsed(int atMillis, int postIndex) implements Event {}

@@ -185,7 +185,9 @@ final class HtmlReport {
                 "Fault",
                 "Submit to shown p99, satellite (ms)",
                 "Radio (ms)",
-                "Longest stall (ms)", "Failed fraction", "Failed fraction of alerts and decisions"),
+                "Longest stall (ms)",
+                "Failed fraction",
+                "Failed fraction of alerts and decisions"),
             analysis.faultImpacts().stream()
                 .map(impact -> createRow(RunResult.describeImpact(impact).values().toArray()))
                 .toList())

@@ -1,6 +1,5 @@
 package org.trackpicture.lab.simulator;
 
-import org.trackpicture.lab.agent.UrgentRequests;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import org.trackpicture.lab.agent.Recorder;
 import org.trackpicture.lab.agent.RoleTable;
 import org.trackpicture.lab.agent.SensorRouter;
 import org.trackpicture.lab.agent.Sensors;
+import org.trackpicture.lab.agent.UrgentRequests;
 import org.trackpicture.lab.agent.Workload;
 import org.trackpicture.lab.analysis.Analysis;
 import org.trackpicture.lab.cluster.Fault;
@@ -150,7 +150,8 @@ public final class ScenarioSimulation {
 
   private void startObserversAndFaults(Workload workload, double coresPerPost) {
     startObservers();
-    UrgentRequests urgentRequests = new UrgentRequests(recorder, this::getMillis, router, transport);
+    UrgentRequests urgentRequests =
+        new UrgentRequests(recorder, this::getMillis, router, transport);
     if (urgentRequests.isEnabled()) submitUrgentRequests(urgentRequests);
     if (recorder.run.lab().autoMerge()) new SimulatedAutoMerge(cluster).scanPictures();
     scheduleNextFault(
@@ -163,7 +164,8 @@ public final class ScenarioSimulation {
 
   private void submitUrgentRequests(UrgentRequests urgentRequests) {
     urgentRequests.submitNextRequest();
-    cluster.scheduler.scheduleAfterMillis(UrgentRequests.INTERVAL_MILLIS, () -> submitUrgentRequests(urgentRequests));
+    cluster.scheduler.scheduleAfterMillis(
+        UrgentRequests.INTERVAL_MILLIS, () -> submitUrgentRequests(urgentRequests));
   }
 
   void waitForFinalPictures() {

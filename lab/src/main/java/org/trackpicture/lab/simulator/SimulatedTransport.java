@@ -1,19 +1,19 @@
 package org.trackpicture.lab.simulator;
 
-import java.util.List;
-import org.trackpicture.core.track.Origin;
-import org.trackpicture.core.track.Quality;
-import org.trackpicture.core.track.Description;
-import org.trackpicture.core.facts.TrackFacts;
-import org.trackpicture.lab.agent.UrgentRequests;
-import java.util.function.Consumer;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.lab.agent.Answer;
 import org.trackpicture.lab.agent.Sensors;
+import org.trackpicture.lab.agent.UrgentRequests;
 import org.trackpicture.lab.history.Outcome;
 
 /** Carries the sensors' batches to simulated posts. */
@@ -57,10 +57,15 @@ final class SimulatedTransport implements Sensors.Transport, UrgentRequests.Tran
   }
 
   @Override
-  public void submitUrgentRequest(UrgentRequests.Submission submission, Consumer<Boolean> onResult) {
+  public void submitUrgentRequest(
+      UrgentRequests.Submission submission, Consumer<Boolean> onResult) {
     Machine machine = cluster.getMachine(submission.postIndex());
     if (machine.isUp()) {
-      machine.getProcess().submitRequests(List.of(createRequest(submission)), results -> onResult.accept(results.get(0) instanceof Result.Saved));
+      machine
+          .getProcess()
+          .submitRequests(
+              List.of(createRequest(submission)),
+              results -> onResult.accept(results.get(0) instanceof Result.Saved));
     }
   }
 
@@ -68,13 +73,24 @@ final class SimulatedTransport implements Sensors.Transport, UrgentRequests.Tran
     Request.Report report =
         new Request.Report(
             submission.trackId(),
-            cluster.settings.precision().roundObservation(submission.timeMillis(), UrgentRequests.LATITUDE_DEGREES, UrgentRequests.LONGITUDE_DEGREES, Double.NaN, Double.NaN, Double.NaN),
+            cluster
+                .settings
+                .precision()
+                .roundObservation(
+                    submission.timeMillis(),
+                    UrgentRequests.LATITUDE_DEGREES,
+                    UrgentRequests.LONGITUDE_DEGREES,
+                    Double.NaN,
+                    Double.NaN,
+                    Double.NaN),
             submission.isAlert() ? "" : TrackFacts.MANUAL_ENTRY,
-            new Description(null, null, null, submission.isAlert() ? UrgentRequests.ALERT_TYPE : null),
+            new Description(
+                null, null, null, submission.isAlert() ? UrgentRequests.ALERT_TYPE : null),
             Quality.NONE);
     return submission.isAlert()
         ? report
-        : new Request.ManualEntry(Request.NO_OPERATION_ID, new Origin("lab", submission.timeMillis()), 0, report);
+        : new Request.ManualEntry(
+            Request.NO_OPERATION_ID, new Origin("lab", submission.timeMillis()), 0, report);
   }
 
   @Override

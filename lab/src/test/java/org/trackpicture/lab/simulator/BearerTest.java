@@ -12,7 +12,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.post.Post;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
@@ -66,7 +68,6 @@ class BearerTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "slow-bearer-failover", message = "lag in ms")
   void watchedTracksLagLessThanThreeSecondsInAFailoverUnderLoad() {
     jamUnderLoad();
     submitReportsForMillis(500);
@@ -91,6 +92,45 @@ class BearerTest {
     jamUnderLoad();
     script.cluster.getMachines().forEach(machine -> machine.setJammed(true));
     assertThat(measureMaxWatchedLagMillis(6_000)).as("lag in ms").isLessThan(3_000);
+  }
+
+  @Test
+  void alertsAreSavedAndExcessReportsAreRefusedWhileEverySatelliteFails() {
+    jamUnderLoad();
+    script.cluster.getMachines().forEach(machine -> machine.setJammed(true));
+    submitReportsForMillis(1_000);
+
+    List<Result> alertResults = new ArrayList<>();
+    List<Result> reportResults = new ArrayList<>();
+    for (int step = 0; step < 100; step++) {
+      Post post = equipped.get(step % equipped.size()).getProcess().getPost();
+      post.submitRequests("sensor", 0, createReports(), reportResults::addAll);
+      Request.Report report = script.workload.createReport("alert:" + step, 0);
+      Request alert =
+          new Request.Report(
+              report.trackId(),
+              report.observation(),
+              "",
+              new Description(null, null, null, "b-a-o-tbl"),
+              report.quality());
+      post.submitRequests("sensor", 0, List.of(alert), alertResults::addAll);
+      script.runForMillis(100);
+    }
+    script.runForMillis(5_000);
+
+    assertThat(alertResults).hasSize(100).allMatch(Result.Saved.class::isInstance);
+    assertThat(reportResults.stream().filter(Result.Saved.class::isInstance).count())
+        .isGreaterThan(2_000);
+    assertThat(reportResults.stream().filter(Result.Unknown.class::isInstance).count())
+        .isLessThan(reportResults.size() / 100);
+
+    script.cluster.getMachines().forEach(machine -> machine.setJammed(false));
+    runUntil(
+        "the posts have returned",
+        3_000,
+        () ->
+            equipped.stream()
+                .allMatch(machine -> getPeer(machine, machine).bearers().current() == 0));
   }
 
   @Test
@@ -135,19 +175,21 @@ class BearerTest {
   /** Reports each of 30,000 tracks every 6 s at another post. */
   private void submitReportsForMillis(int durationMillis) {
     for (int millis = 0; millis < durationMillis; millis += 100) {
-      List<Request> reports =
-          IntStream.range(0, 500)
-              .<Request>mapToObj(
-                  unused -> script.workload.createReport("pool:" + trackIndex++ % 30_000, 0))
-              .toList();
       script
           .others
           .get(2)
           .getProcess()
           .getPost()
-          .submitRequests("sensor", 0, reports, results -> {});
+          .submitRequests("sensor", 0, createReports(), results -> {});
       script.runForMillis(100);
     }
+  }
+
+  private List<Request> createReports() {
+    return IntStream.range(0, 500)
+        .<Request>mapToObj(
+            unused -> script.workload.createReport("pool:" + trackIndex++ % 30_000, 0))
+        .toList();
   }
 
   @Test

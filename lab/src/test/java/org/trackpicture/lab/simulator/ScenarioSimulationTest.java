@@ -86,12 +86,17 @@ class ScenarioSimulationTest {
   @Test
   void alertsAndDecisionsFailOnlyWithoutAQuorum() throws IOException {
     String targets = "\n[targets]\nurgent_failed_fraction = 0";
-    RunResult connected = runFile(SCENARIO + "action = 'isolate wren'" + targets, Double.POSITIVE_INFINITY, 1);
+    RunResult connected =
+        runFile(SCENARIO + "action = 'isolate wren'" + targets, Double.POSITIVE_INFINITY, 1);
     assertThat(connected.hasViolations()).as(connected.formatSummary()).isFalse();
     assertThat(connected.getFigure(Figure.URGENT_FAILED_FRACTION)).isZero();
     assertThat(connected.getFigure(Figure.URGENT_SUBMIT_TO_SAVED_P99_MS)).isBetween(400.0, 5000.0);
 
-    RunResult divided = runFile(SCENARIO + "action = 'isolate kestrel,osprey,merlin'" + targets, Double.POSITIVE_INFINITY, 1);
+    RunResult divided =
+        runFile(
+            SCENARIO + "action = 'isolate kestrel,osprey,merlin'" + targets,
+            Double.POSITIVE_INFINITY,
+            1);
     assertThat(divided.getFigure(Figure.URGENT_FAILED_FRACTION)).isBetween(0.05, 0.4);
   }
 

@@ -155,7 +155,8 @@ final class OutboundStream {
           accept.unseededIds());
     } else if (request instanceof InventoryMessage.Summary summary) {
       List<TrackState> states =
-          view.isRadio(view.getLocalPostId()) && !view.hasLinkJustFallen(view.getLocalPostId()) ? replica.getShard(summary.shard()).getLiveStates()
+          view.isRadio(view.getLocalPostId()) && !view.hasLinkJustFallen(view.getLocalPostId())
+              ? replica.getShard(summary.shard()).getLiveStates()
               : replica
                   .getHistory()
                   .getLiveStatesAt(
