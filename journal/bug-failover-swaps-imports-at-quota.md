@@ -1,11 +1,13 @@
-# At a full quota, a failover can replace an import by an older track (open)
+# At a full quota, a failover replaced an import by an older track
 
 **Found by** a review of the fix for FE13.
 
-**How it shows.** A track that passed the filter late is withheld at a full quota. After a gateway's failover it crosses, and a younger import is retracted.
+**How it showed.** A track that had passed the filter late was withheld at a full quota. After a gateway's failover it crossed, and a younger import was retracted.
 
-**Cause.** A new stream fills the quota in the order of creation, and the earlier one filled it in the order of passing the filter.
+**Cause.** A new stream filled the quota in the order of creation, and the earlier one in the order of passing the filter. The picture does not have that time.
 
-**What was considered.** The importer would have to name its imports when it subscribes, which changes the gateways' protocol. That was not built.
+**Fix.** An importer that has used half of its quota names its imports by hashes of four bytes when it subscribes, and the exporter reserves their room first. A gateway of 0.4.0 ignores that field.
 
-**Test.** `FederatedGatewayTest.failoverAtAFullQuotaKeepsTracksThatPassedTheFilterFirst` is expected to fail.
+**Costs and limits.** The first message grows by up to 80 kB for the default quota, which is 0.26 s of a satellite gateway's link. It is cut to what the link sends in 0.5 s, and to 32,768 ids. The order of creation still decides for the rest.
+
+**Test.** `FederatedGatewayTest.failoverAtAFullQuotaKeepsTracksThatPassedTheFilterFirst`.

@@ -1,5 +1,6 @@
 package org.trackpicture.core.federation;
 
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -55,7 +56,12 @@ final class Exporter {
   private long nextNumber;
   private long frameMillis;
 
-  Exporter(LocalCluster cluster, Federate federate, int subscription, int maxTrackCount) {
+  Exporter(
+      LocalCluster cluster,
+      Federate federate,
+      int subscription,
+      int maxTrackCount,
+      byte @Nullable [] heldHashes) {
     this.cluster = cluster;
     rules = new ExportRules(federate, cluster.settings());
     this.subscription = subscription;
@@ -64,11 +70,18 @@ final class Exporter {
     for (int shard = 0; shard < cluster.settings().getShardCount(); shard++) {
       cluster.picture().getTracks(shard).forEach(state -> addState(state, unsentInitialStates));
     }
-    reserveOldestTracks();
+    reserveEarlierTracks(ByteBuffer.wrap(Objects.requireNonNullElse(heldHashes, new byte[0])));
   }
 
-  /** An earlier stream has filled the quota in the order of creation, and its tracks must stay. */
-  private void reserveOldestTracks() {
+  /**
+   * The tracks with which an earlier stream has filled the quota must stay. They are those that the
+   * importer names in {@code heldHashes}, and then the oldest.
+   */
+  private void reserveEarlierTracks(ByteBuffer heldHashes) {
+    Set<Integer> hashes = new HashSet<>();
+    while (heldHashes.remaining() >= Integer.BYTES) {
+      hashes.add(heldHashes.getInt());
+    }
     List<TrackState> states =
         unsentInitialStates.values().stream()
             .flatMap(unsent -> Stream.ofNullable(unsent.state()))
@@ -76,7 +89,13 @@ final class Exporter {
             .toList();
     if (states.size() > maxTrackCount) {
       states.stream()
-          .map(state -> Map.entry(state.id(), estimateCreatedAtMillis(state)))
+          .map(
+              state ->
+                  Map.entry(
+                      state.id(),
+                      hashes.contains(ImportAudit.hashExportedId(state.id()))
+                          ? Long.MIN_VALUE
+                          : estimateCreatedAtMillis(state)))
           .sorted(Map.Entry.comparingByValue())
           .limit(Math.max(0, maxTrackCount))
           .forEach(oldest -> reservedIds.add(oldest.getKey()));

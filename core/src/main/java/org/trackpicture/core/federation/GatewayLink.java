@@ -41,7 +41,9 @@ final class GatewayLink implements LinkListener {
   private final LinkLayer links;
   private final int peerId;
   private final int linkKbps;
-  private GatewayMessage lastMessage = new GatewayMessage(false, 0, 0, null);
+  private GatewayMessage lastMessage = GatewayMessage.NONE;
+  private byte @Nullable [] unsentHashes;
+  private byte @Nullable [] receivedHashes;
   private @Nullable Exporter exporter;
   private @Nullable Importer importer;
   private long nextHeartbeatMillis;
@@ -105,6 +107,7 @@ final class GatewayLink implements LinkListener {
       lastMessage = RecordCodec.decode(bytes, GatewayMessage.class);
       if (lastMessage.subscription() != subscription) {
         subscribedAtMillis = cluster.clock().getMonotonicMillis();
+        receivedHashes = lastMessage.heldHashes();
       }
       GatewayMessage.Frame frame = lastMessage.frame();
       if (frame != null && importer != null && frame.subscription() == importer.subscription) {
@@ -126,7 +129,7 @@ final class GatewayLink implements LinkListener {
 
   @Override
   public void onSessionReset(int senderId) {
-    lastMessage = new GatewayMessage(false, 0, 0, null);
+    lastMessage = GatewayMessage.NONE;
     exporter = null;
     importer = null;
   }
@@ -145,6 +148,9 @@ final class GatewayLink implements LinkListener {
 
   void setImporter(@Nullable Importer newImporter) {
     importer = newImporter;
+    // A message that takes longer than half the timeout would end the stream that it starts.
+    int maxBytes = Math.min(MAX_MESSAGE_BYTES / 2, linkKbps * TIMEOUT_MILLIS / 2 / Byte.SIZE);
+    unsentHashes = newImporter == null ? null : newImporter.audit.hashHeldIds(maxBytes);
     nextHeartbeatMillis = 0;
   }
 
@@ -173,7 +179,12 @@ final class GatewayLink implements LinkListener {
         && nowMillis - pictureLagMillis >= subscribedAtMillis - TIMEOUT_MILLIS) {
       nextStreamMillis = nowMillis + TIMEOUT_MILLIS;
       exporter =
-          new Exporter(cluster, federate, lastMessage.subscription(), lastMessage.maxTrackCount());
+          new Exporter(
+              cluster,
+              federate,
+              lastMessage.subscription(),
+              lastMessage.maxTrackCount(),
+              receivedHashes);
     }
     if ((isReady
             && capacityBytes > 0
@@ -188,7 +199,9 @@ final class GatewayLink implements LinkListener {
               : null;
       int subscription = importer == null ? 0 : importer.subscription;
       GatewayMessage message =
-          new GatewayMessage(isReady, subscription, federate.quota().maxTrackCount(), frame);
+          new GatewayMessage(
+              isReady, subscription, federate.quota().maxTrackCount(), frame, unsentHashes);
+      unsentHashes = null;
       links.sendMessage(peerId, Channel.PICTURE, RecordCodec.encode(message));
       nextFrameMillis = nowMillis + TimeBase.CHECK_INTERVAL_MILLIS;
       nextHeartbeatMillis = nowMillis + TimeBase.RELAY_HEARTBEAT_MILLIS;

@@ -10,8 +10,17 @@ import org.trackpicture.core.track.Precision;
  * @param subscription the number of the stream that the sender asks for, or 0 for none. A new
  *     number starts with every exported track.
  * @param maxTrackCount the sender's quota, beyond which only alerts are exported
+ * @param heldHashes in the first message of a subscription, the result of {@link
+ *     ImportAudit#hashHeldIds}, so that a full quota keeps the same tracks
  */
-record GatewayMessage(boolean isReady, int subscription, int maxTrackCount, @Nullable Frame frame) {
+record GatewayMessage(
+    boolean isReady,
+    int subscription,
+    int maxTrackCount,
+    @Nullable Frame frame,
+    byte @Nullable [] heldHashes) {
+  static final GatewayMessage NONE = new GatewayMessage(false, 0, 0, null, null);
+
   /**
    * The next part of the stream that the receiver has asked for.
    *

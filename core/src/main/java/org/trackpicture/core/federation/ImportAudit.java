@@ -1,11 +1,13 @@
 package org.trackpicture.core.federation;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.facts.MergedFacts;
@@ -13,6 +15,7 @@ import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.Hashes;
 
 /**
  * Reads the picture for an {@link Importer}, one shard at a time. A difference from the stream
@@ -126,6 +129,38 @@ final class ImportAudit {
     return primary.id().equals(state.id())
         ? TrackFacts.deriveFacts(state, cluster.settings())
         : MergedFacts.extractAliasFacts(primary, state.id(), cluster.settings());
+  }
+
+  /**
+   * Returns four bytes of {@link #hashExportedId} for each shown import, up to {@code maxBytes}, or
+   * null if the imports use under half of the quota.
+   */
+  byte @Nullable [] hashHeldIds(int maxBytes) {
+    String prefix = federate.name() + ":";
+    List<String> ids = new ArrayList<>();
+    for (int shard = 0; shard < heldCountsByShard.length; shard++) {
+      for (TrackState state : cluster.picture().getTracks(shard)) {
+        String id = state.id();
+        if (Scope.isFederateSource(state.attributes().source())
+            ? !state.dropped() && state.attributes().source().equals(source)
+            : showsImport(id, state)) {
+          ids.add(id.startsWith(prefix) ? id.substring(prefix.length()) : id);
+        }
+      }
+    }
+    if (ids.size() < federate.quota().maxTrackCount() / 2) {
+      return null;
+    }
+    ByteBuffer hashes =
+        ByteBuffer.allocate(Math.min(ids.size(), maxBytes / Integer.BYTES) * Integer.BYTES);
+    for (int index = 0; hashes.hasRemaining(); index++) {
+      hashes.putInt(hashExportedId(ids.get(index)));
+    }
+    return hashes.array();
+  }
+
+  static int hashExportedId(String id) {
+    return (int) Hashes.hashText(id);
   }
 
   int getHeldCount() {

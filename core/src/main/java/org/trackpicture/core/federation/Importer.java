@@ -96,7 +96,7 @@ final class Importer {
   private final Set<Entry> refusedTracks = new HashSet<>();
   private final Set<Entry> overQuotaTracks = new LinkedHashSet<>();
   private final Interval retryInterval = new Interval();
-  private final ImportAudit audit;
+  final ImportAudit audit;
 
   /** The tombstones of tracks that another stream had selected for a full quota. */
   private int displacedCount;

@@ -14,7 +14,6 @@ import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Pauses and losses of gateways, and changes of the quota. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -55,7 +54,6 @@ class FederatedGatewayTest extends FederatedClusters {
   }
 
   @Test
-  @ExpectedFailure(bug = "failover-swaps-imports-at-quota", message = "imports after the failover")
   void failoverAtAFullQuotaKeepsTracksThatPassedTheFilterFirst() {
     connectClusters(TrackFilter.ALL, new Federate.Quota(20, 1_000));
     saveReport(alpha, "old", 0, FRIEND.withValue(Field.MARKING, "SECRET"));
