@@ -4,8 +4,6 @@ Two independent reviews compared every changed test with `cff2d20a`, by reading.
 
 ## Known remainders without a test
 
-- A federate on 0.4.0 shows an emergency as ended after another sensor's `cancel: any`, although its finalized exporter keeps it. `RollingUpgradeIT`
-  showed this, and now drops that track before it compares the federate.
 - An import that is merged at its origin has `unshared_by` and no `merged_into`.
 - An outage can change which of several sensors moves a track. Under overload, a retry keeps only a track's last position and values.
 - A restore of 40,000 tracks with two sensors saved no report for 36 s on an overloaded machine. The limit that followed was only simulated.

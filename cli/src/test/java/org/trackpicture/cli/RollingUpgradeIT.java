@@ -184,9 +184,6 @@ class RollingUpgradeIT {
     saveRequest("osprey", "PATCH", "/v1/tracks/" + id, "{\"affiliation\":\"hostile\"}");
     expectedTracks.put(id, "hostile " + expectedAlertKind + " []");
     waitUntil(() -> assertThat(describeTracks(cluster, "osprey")).isEqualTo(expectedTracks));
-    // The federate runs 0.4.0, whose rule ends the alert in both versions.
-    saveRequest("osprey", "DELETE", "/v1/tracks/" + id, "");
-    expectedTracks.remove(id);
   }
 
   private void saveRequest(String name, String method, String path, String body) {
