@@ -15,8 +15,9 @@ The record is removed as soon as nothing from its period remains, so a source th
 - A new component of `Claim` changes three codecs. A source of its own, with a claim that has no value, joins correctly already and changes no format.
 - Keeping the former marking as a visible claim would stop a source from changing its own track's marking.
 - A first version also sent a former marking that is listed. The import then differed from its origin, and `FederationTest` failed. Local outputs show only the source's present marking too.
+- The removal of a record makes a version, so a request that changed nothing shown was answered `saved` (seed 100304 of `lab simulate --federation`). It is now `superseded`.
 
 **Costs and limits.** An emergency that was raised under an unlisted marking crosses only when its source repeats it. A marking that was changed under cluster version 7 has no record. A report without a marking that arrives after
 the change, with an earlier time, is withheld only if a record still exists.
 
-**Tests.** `FederatedExportTest.labelIsWithheldAfterItsSourceHasChangedToAListedMarking`, `alertIsWithheldAfterItsSourceHasRetractedItsMarking` and the two that follow them.
+**Tests.** `FederatedExportTest.labelIsWithheldAfterItsSourceHasChangedToAListedMarking`, `alertIsWithheldAfterItsSourceHasRetractedItsMarking` and the three that follow them.

@@ -1,5 +1,6 @@
 package org.trackpicture.core.facts;
 
+import org.trackpicture.core.track.TrackState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -59,6 +60,11 @@ public final class FormerMarkings {
         facts.sources().stream()
             .filter(source -> !isRecord(source) || !removePeriod(facts, source).equals(facts))
             .toList());
+  }
+
+  static boolean haveChanged(TrackState earlier, TrackState later) {
+    return !getRecords(earlier.attributes().facts().explicitFacts())
+        .equals(getRecords(later.attributes().facts().explicitFacts()));
   }
 
   static boolean isRecord(SourceFacts source) {

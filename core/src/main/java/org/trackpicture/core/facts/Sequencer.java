@@ -233,7 +233,8 @@ public final class Sequencer {
     // A version for a gateway can show nothing new; see TrackVersions.
     if (held != null
         && !isMoved
-        && FederatedFacts.hasFederate(state.attributes().facts().explicitFacts())
+        && (FederatedFacts.hasFederate(state.attributes().facts().explicitFacts())
+            || FormerMarkings.haveChanged(held, state))
         && state.dropped() == held.dropped()
         && state.attributes().view().equals(held.attributes().view())) {
       return state.toSuperseded();

@@ -1,5 +1,7 @@
 package org.trackpicture.lab.simulator;
 
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.Origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -206,6 +208,17 @@ class FederatedExportTest extends FederatedClusters {
 
     waitUntil(() -> getAttributes(bravo, "alpha:unit").label().equals("HQ"));
     assertThat(getAttributes(alpha, "unit").facts().facts().sources()).hasSize(1);
+  }
+
+  @Test
+  void repeatedNameIsReleasedButStaysSuperseded() {
+    labelIsWithheldAfterItsSourceHasChangedToAListedMarking();
+    Origin origin = new Origin("sensor", scheduler.getTrueWallMillis());
+
+    assertThat(saveRequest(alpha, new Request.Naming("unit", 0, origin, 0, "HQ")))
+        .isInstanceOf(Result.Superseded.class);
+
+    waitUntil(() -> getAttributes(bravo, "alpha:unit").label().equals("HQ"));
   }
 
   @Test
