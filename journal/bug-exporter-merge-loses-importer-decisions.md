@@ -10,10 +10,12 @@ the same happened after a cancellation, and its amendment of the alias was not s
 **Fix.** A statement lists the track's own aliases, and the period of each merge that the track has left. It uses the list of merges that the format always had, and that a gateway of 0.4.0 ignores. The importer
 adds to the statement the local amendments of the linked imports, and ends each alert that a local decision has ended there (`MergeLink`). The audit compares the same result, so a decision that races with the merge follows later.
 
+An independent test of the first version found that an import's own earlier amendment outranked an inherited one. From cluster version 8, the view orders all decisions of local operators by time.
+
 **What was rejected.** Repeating the merge at the importer, or copying an amendment as a local one, would let a federate change local facts, and have them exported under another filter. In the federate's scope an inherited
 amendment behaves exactly like one that the importer has exported and got back.
 
-**Costs and limits.** A statement grows by each alias's id. An id is listed only if it passes the filter and is the exporter's own, and a former primary only if it is exported too. An import's own earlier amendment still outranks
-an inherited one. Both gateways must run this release.
+**Costs and limits.** A statement grows by each alias's id. An id is listed only if it passes the filter and is the exporter's own, and a former primary only if it is exported too.
+Both gateways must run this release.
 
-**Tests.** `FederatedImportTest.droppedAlertStaysEndedWhenItsOriginMergesTheTrack`, `unexportedAmendmentRemainsWhenItsOriginMergesTheTrack` and the three that follow them.
+**Tests.** `FederatedImportTest.droppedAlertStaysEndedWhenItsOriginMergesTheTrack`, `unexportedAmendmentRemainsWhenItsOriginMergesTheTrack` and the four that follow them.

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Decisions;
@@ -110,7 +111,28 @@ public final class FederatedFacts {
         federated.stream()
             .map(amendments -> selectRemainingValues(amendments, federated, facts))
             .reduce(Decisions.NONE, Decisions::mergeAmendments);
-    return local.removeClearings().inheritFrom(values).inheritFrom(latest);
+    Decisions ofLocalOperators =
+        federated.stream()
+            .map(amendments -> selectLocalDecisions(amendments.decisions()))
+            .reduce(local, Decisions::mergeAmendments);
+    return ofLocalOperators.removeClearings().inheritFrom(values).inheritFrom(latest);
+  }
+
+  /**
+   * Returns what this cluster's operators have decided. An import inherits such decisions into its
+   * federate's scope when its origin merges it; a federate's own operators have its prefix.
+   */
+  public static Decisions selectLocalDecisions(Decisions decisions) {
+    UnaryOperator<Origin> selectOrigin =
+        origin ->
+            origin.operator().isEmpty() || Scope.isFederateSource(origin.operator())
+                ? Origin.NONE
+                : origin;
+    return decisions
+        .withOrigins(
+            selectOrigin.apply(decisions.affiliationOrigin()),
+            selectOrigin.apply(decisions.labelOrigin()))
+        .selectSince(1);
   }
 
   /** Returns the values of {@code stated} that no later decision about its id has replaced. */

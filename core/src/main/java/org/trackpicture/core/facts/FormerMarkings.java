@@ -1,19 +1,23 @@
 package org.trackpicture.core.facts;
 
-import org.trackpicture.core.track.TrackState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Precision;
 
 /**
- * Keeps a source's replaced marking for as long as a claim or an alert from its period remains, so
- * that an export can withhold those. The record is a source of its own, whose name has the marking.
- * Its only claim has no value, so no view shows it, and its two times are the period.
+ * Keeps the periods of a source's replaced markings, so that an export can withhold what it stated
+ * in them. Each record is a source of its own, whose name has the start and the marking. Its only
+ * claim has no value, so no view shows it, and its two times are the period.
  */
 public final class FormerMarkings {
   /** No name or marking has a control character. */
   private static final char SEPARATOR = 0x1E;
+
+  /** A source's latest periods stay for its late reports, even if nothing remains from them. */
+  private static final int KEPT_PERIOD_COUNT = 3;
 
   private FormerMarkings() {}
 
@@ -33,69 +37,112 @@ public final class FormerMarkings {
       }
       boolean isLate = last.joinClaim(next).value().equals(last.value());
       Claim former = isLate ? next : last;
-      if (Field.isKnown(former.value())) {
-        long startMillis =
-            getRecords(held).stream()
-                .filter(record -> !isLate && isRecordOf(record, source))
-                .mapToLong(SourceFacts::getLastActiveMillis)
-                .reduce(former.firstKnownAtMillis(), Math::max);
-        long endMillis = isLate ? next.statedAtMillis() + 1 : next.statedAtMillis();
-        String name = Scope.getSourceName(source.source()) + SEPARATOR + former.value();
+      long startMillis =
+          getRecords(held).stream()
+              .filter(record -> !isLate && isRecordOf(record, source))
+              .mapToLong(SourceFacts::getLastActiveMillis)
+              .reduce(former.firstKnownAtMillis(), Math::max);
+      long endMillis = isLate ? next.statedAtMillis() + 1 : next.statedAtMillis();
+      if (startMillis < endMillis) {
+        String name =
+            Scope.getSourceName(source.source())
+                + SEPARATOR
+                + Long.toString(startMillis, Character.MAX_RADIX)
+                + SEPARATOR
+                + former.value();
         recorded =
             recorded.joinFacts(
                 TrackFacts.ofSource(
                     Scope.qualifySource(name, source.scope().trackId()),
                     0,
                     List.of(new Claim(Field.MARKING, "", endMillis, startMillis))));
+        recorded = removeUnusedRecords(recorded, source);
       }
     }
-    return removeUnusedRecords(recorded);
+    return recorded;
   }
 
-  private static TrackFacts removeUnusedRecords(TrackFacts facts) {
-    if (getRecords(facts).isEmpty()) {
-      return facts;
-    }
+  private static TrackFacts removeUnusedRecords(TrackFacts facts, SourceFacts source) {
+    List<SourceFacts> unused =
+        getRecords(facts).stream()
+            .filter(record -> isRecordOf(record, source))
+            .sorted(Comparator.comparingLong(SourceFacts::getLastActiveMillis).reversed())
+            .skip(KEPT_PERIOD_COUNT)
+            .filter(record -> removePeriod(facts, record).equals(facts))
+            .toList();
     return facts.withSources(
-        facts.sources().stream()
-            .filter(source -> !isRecord(source) || !removePeriod(facts, source).equals(facts))
-            .toList());
+        facts.sources().stream().filter(held -> !unused.contains(held)).toList());
   }
 
-  static boolean haveChanged(TrackState earlier, TrackState later) {
-    return !getRecords(earlier.attributes().facts().explicitFacts())
-        .equals(getRecords(later.attributes().facts().explicitFacts()));
+  /** Returns whether both have the same periods, with the same fields' claims in them. */
+  static boolean haveEqualPeriods(TrackFacts first, TrackFacts second) {
+    List<SourceFacts> records = getRecords(first);
+    return records.equals(getRecords(second))
+        && records.stream()
+            .allMatch(
+                record ->
+                    listFields(removePeriod(first, record))
+                        .equals(listFields(removePeriod(second, record))));
+  }
+
+  private static List<List<Field>> listFields(TrackFacts facts) {
+    return facts.sources().stream()
+        .map(source -> source.claims().stream().map(Claim::field).toList())
+        .toList();
   }
 
   static boolean isRecord(SourceFacts source) {
     return source.source().indexOf(SEPARATOR) >= 0;
   }
 
-  static List<SourceFacts> getRecords(TrackFacts facts) {
+  private static List<SourceFacts> getRecords(TrackFacts facts) {
     return facts.sources().size() < 2
         ? List.of()
         : facts.sources().stream().filter(FormerMarkings::isRecord).toList();
+  }
+
+  /** Returns whether {@code facts} have the period of the last marking that {@code source} left. */
+  public static boolean hasRecord(TrackFacts facts, SourceFacts source) {
+    return getRecords(facts).stream().anyMatch(record -> isRecordOf(record, source));
   }
 
   /** Removes the records, and what was stated under a marking that {@code isListed} rejects. */
   public static TrackFacts selectReleased(TrackFacts facts, Predicate<String> isListed) {
     TrackFacts released = facts;
     for (SourceFacts record : getRecords(facts)) {
-      released = isListed.test(getMarking(record)) ? released : removePeriod(released, record);
-      released =
-          released.withSources(
-              released.sources().stream().filter(source -> !source.equals(record)).toList());
+      released = isReleased(record, isListed) ? released : removePeriod(released, record);
     }
-    return released;
+    return released.withSources(
+        released.sources().stream().filter(source -> !isRecord(source)).toList());
   }
 
-  private static String getMarking(SourceFacts record) {
+  /** Returns false if {@code position} is from a period whose marking {@code isListed} rejects. */
+  public static boolean isReleased(
+      Position position, TrackFacts facts, Precision precision, Predicate<String> isListed) {
+    List<SourceFacts> records = getRecords(facts);
+    SourceFacts source = records.isEmpty() ? null : facts.findSource(position.source());
+    long time = position.observation().time();
+    return source == null
+        || records.stream()
+            .filter(record -> isRecordOf(record, source) && !isReleased(record, isListed))
+            .flatMap(record -> record.claims().stream())
+            .noneMatch(
+                period ->
+                    position.enteredAtMillis() != 0
+                        ? containsTime(period, position.enteredAtMillis())
+                        : precision.toTime(period.firstKnownAtMillis()) <= time
+                            && time < precision.toTime(period.statedAtMillis()));
+  }
+
+  private static boolean isReleased(SourceFacts record, Predicate<String> isListed) {
     String name = Scope.getSourceName(record.source());
-    return name.substring(name.indexOf(SEPARATOR) + 1);
+    String marking = name.substring(name.lastIndexOf(SEPARATOR) + 1);
+    return marking.isEmpty() || isListed.test(marking);
   }
 
   private static boolean isRecordOf(SourceFacts record, SourceFacts source) {
     return record.scope().equals(source.scope())
+        && !isRecord(source)
         && record.source().startsWith(Scope.getSourceName(source.source()) + SEPARATOR);
   }
 

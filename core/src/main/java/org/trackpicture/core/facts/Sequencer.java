@@ -234,7 +234,9 @@ public final class Sequencer {
     if (held != null
         && !isMoved
         && (FederatedFacts.hasFederate(state.attributes().facts().explicitFacts())
-            || FormerMarkings.haveChanged(held, state))
+            || !FormerMarkings.haveEqualPeriods(
+                held.attributes().facts().explicitFacts(),
+                state.attributes().facts().explicitFacts()))
         && state.dropped() == held.dropped()
         && state.attributes().view().equals(held.attributes().view())) {
       return state.toSuperseded();

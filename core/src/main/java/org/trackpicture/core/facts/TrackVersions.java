@@ -60,8 +60,7 @@ public final class TrackVersions {
         held != null
             && view.equals(before.view())
             && IdPositions.selectCarried(facts).merges().equals(before.getMerges())
-            && FormerMarkings.getRecords(facts)
-                .equals(FormerMarkings.getRecords(before.facts().explicitFacts()))
+            && FormerMarkings.haveEqualPeriods(facts, before.facts().explicitFacts())
             && carriesLiveAlerts(before.facts().explicitFacts(), facts)
             && carriesNewestCancellations(before.facts().explicitFacts(), facts)
             && (position.enteredAtMillis() == 0

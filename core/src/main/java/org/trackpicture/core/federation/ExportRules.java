@@ -74,7 +74,7 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     TrackFacts facts = TrackFacts.deriveFacts(state, settings);
     TrackFacts ownFacts =
         FederatedFacts.selectOwnFacts(ExportedEvents.markEndedAlerts(facts), federate.name());
-    ownFacts = removeMarkedClaims(FormerMarkings.selectReleased(ownFacts, this::isListed));
+    ownFacts = FormerMarkings.selectReleased(removeMarkedClaims(ownFacts), this::isListed);
     TrackView ownView = TrackView.computeView(ownFacts, settings);
     Attributes ownAttributes =
         new Attributes(
@@ -142,7 +142,14 @@ record ExportRules(Federate federate, ClusterSettings settings) {
               new TrackState(aliasId, 0, 0, 0, state.observation(), state.attributes(), false))) {
         stated =
             stated.joinMerge(
-                new MergeState(aliasId, "", 0, MergeState.Phase.MERGED, Origin.NONE, false, null));
+                new MergeState(
+                    aliasId,
+                    "",
+                    FederatedFacts.getObjectStartMillis(facts, new Scope("", aliasId)),
+                    MergeState.Phase.MERGED,
+                    Origin.NONE,
+                    false,
+                    null));
       }
     }
     for (MergeState merge : facts.merges()) {
@@ -232,6 +239,7 @@ record ExportRules(Federate federate, ClusterSettings settings) {
       Predicate<Claim> isReleased =
           claim ->
               marking == null
+                  || FormerMarkings.hasRecord(ownFacts, source)
                   || Field.isKnown(marking.value())
                   || claim.field() == Field.EXERCISE
                   || claim.statedAtMillis() < marking.firstKnownAtMillis()
@@ -316,7 +324,9 @@ record ExportRules(Federate federate, ClusterSettings settings) {
       return new ExportedTrack(state.id(), statement, null);
     }
     Position displaced = DisplacedPositions.findPosition(ownFacts);
-    if (displaced != null && filter.containsPosition(displaced.observation())) {
+    if (displaced != null
+        && isReleased(displaced, state.attributes().facts().explicitFacts())
+        && filter.containsPosition(displaced.observation())) {
       return new ExportedTrack(state.id(), statement, displaced.withSource(""));
     }
     long time = settings.precision().toTime(statement.getAlertedAtMillis());
@@ -336,10 +346,15 @@ record ExportRules(Federate federate, ClusterSettings settings) {
         : new ExportedTrack(state.id(), sent.statement(), getPosition(state));
   }
 
-  private static boolean isOwnPosition(TrackState state) {
+  private boolean isOwnPosition(TrackState state) {
     Attributes attributes = state.attributes();
     return !Scope.isFederateSource(attributes.source())
+        && isReleased(Position.fromVersion(state, true), attributes.facts().explicitFacts())
         && InheritedMarks.hasMarks(attributes.facts().explicitFacts(), attributes.source());
+  }
+
+  private boolean isReleased(Position position, TrackFacts facts) {
+    return FormerMarkings.isReleased(position, facts, settings.precision(), this::isListed);
   }
 
   private static Position getPosition(TrackState state) {

@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import org.trackpicture.core.facts.Amendments;
 import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.facts.ExportedEvents;
+import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.TrackFacts;
@@ -34,7 +35,7 @@ record MergeLink(String trackId, long startMillis, long endMillis) {
 
   private static MergeLink createLink(MergeState merge, UnaryOperator<String> convertId) {
     return merge.isActive()
-        ? new MergeLink(convertId.apply(merge.aliasId()), 0, Long.MAX_VALUE)
+        ? new MergeLink(convertId.apply(merge.aliasId()), merge.startedAtMillis(), Long.MAX_VALUE)
         : new MergeLink(
             convertId.apply(merge.primaryId()),
             merge.startedAtMillis(),
@@ -59,6 +60,7 @@ record MergeLink(String trackId, long startMillis, long endMillis) {
     }
     Scope scope = Scope.ofSource(source);
     TrackFacts facts = statement.decisions();
+    Decisions inherited = Decisions.NONE;
     for (MergeLink link : links) {
       TrackFacts other = findFacts.apply(link.trackId);
       List<Decisions> candidates = new ArrayList<>(List.of(Statement.findDecisions(held, scope)));
@@ -67,7 +69,7 @@ record MergeLink(String trackId, long startMillis, long endMillis) {
         candidates.add(Statement.findDecisions(other, Scope.OWN));
       }
       for (Decisions candidate : candidates) {
-        facts = facts.joinFacts(link.selectLocalValues(candidate, source));
+        inherited = inherited.mergeAmendments(link.selectLocalDecisions(candidate));
       }
       for (Event alert : statement.decisions().events()) {
         if (alert.isAlert() && !alert.isExpired() && isEndedLocally(alert, other)) {
@@ -76,25 +78,36 @@ record MergeLink(String trackId, long startMillis, long endMillis) {
         }
       }
     }
-    return statement.withDecisions(facts);
+    if (inherited.equals(Decisions.NONE)) {
+      return statement.withDecisions(facts);
+    }
+    // On a tie, the federate only returns the same decision.
+    Decisions stated = Statement.findDecisions(facts, scope);
+    Decisions later =
+        stated
+            .withOrigins(
+                selectLater(stated.affiliationOrigin(), inherited.affiliationOrigin()),
+                selectLater(stated.labelOrigin(), inherited.labelOrigin()))
+            .selectSince(1);
+    Decisions combined =
+        inherited.removeClearings().inheritFrom(later).inheritFrom(inherited).inheritFrom(stated);
+    return statement.withDecisions(facts.withAmendments(List.of(new Amendments(scope, combined))));
   }
 
-  private TrackFacts selectLocalValues(Decisions decisions, String source) {
+  private static Origin selectLater(Origin stated, Origin inherited) {
+    return stated.decidedAtMillis() > inherited.decidedAtMillis() ? stated : Origin.NONE;
+  }
+
+  /** A clearing before a merge did not concern the other id. */
+  private Decisions selectLocalDecisions(Decisions decisions) {
     UnaryOperator<Origin> selectOrigin =
-        origin ->
-            origin.operator().startsWith(source + "/") || origin.decidedAtMillis() > endMillis
-                ? Origin.NONE
-                : origin;
-    Decisions values =
-        decisions
-            .withOrigins(
-                selectOrigin.apply(decisions.affiliationOrigin()),
-                selectOrigin.apply(decisions.labelOrigin()))
-            .selectSince(Math.max(1, startMillis))
-            .removeClearings();
-    return values.equals(Decisions.NONE)
-        ? TrackFacts.NONE
-        : TrackFacts.NONE.withAmendments(List.of(new Amendments(Scope.ofSource(source), values)));
+        origin -> origin.decidedAtMillis() > endMillis ? Origin.NONE : origin;
+    Decisions selected =
+        decisions.withOrigins(
+            selectOrigin.apply(decisions.affiliationOrigin()),
+            selectOrigin.apply(decisions.labelOrigin()));
+    selected = FederatedFacts.selectLocalDecisions(selected).selectSince(Math.max(1, startMillis));
+    return endMillis == Long.MAX_VALUE ? selected.removeClearings() : selected;
   }
 
   /** The federate's own retraction or omission of {@code stated} is no ending. */

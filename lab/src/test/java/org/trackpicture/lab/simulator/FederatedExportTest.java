@@ -1,7 +1,5 @@
 package org.trackpicture.lab.simulator;
 
-import org.trackpicture.core.track.Result;
-import org.trackpicture.core.track.Origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -19,8 +17,10 @@ import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Markings;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
 
 /** No value leaves without its markings, and none of a third cluster. */
@@ -207,7 +207,64 @@ class FederatedExportTest extends FederatedClusters {
     saveReport(alpha, "unit", 0, released.withValue(Field.LABEL, "HQ"));
 
     waitUntil(() -> getAttributes(bravo, "alpha:unit").label().equals("HQ"));
-    assertThat(getAttributes(alpha, "unit").facts().facts().sources()).hasSize(1);
+  }
+
+  @Test
+  void alertOfAListedPeriodCrossesAgainAfterAnUnlistedOne() {
+    labelIsWithheldAfterItsSourceHasChangedToAListedMarking();
+    saveReport(alpha, "unit", 0, EMERGENCY.withValue(Field.MARKING, "releasable"));
+
+    for (int round = 0; round < 20; round++) {
+      for (String marking : List.of("SECRET", "releasable")) {
+        scheduler.runForMillis(500);
+        saveReport(alpha, "unit", 0, FRIEND.withValue(Field.MARKING, marking));
+      }
+    }
+    scheduler.runForMillis(3_000);
+
+    assertThat(showsAlert(bravo, "alpha:unit")).isTrue();
+    assertThat(getAttributes(bravo, "alpha:unit").label()).isEmpty();
+    assertThat(getAttributes(alpha, "unit").facts().facts().sources()).hasSizeLessThan(7);
+  }
+
+  @Test
+  void lateNameFromAnUnlistedPeriodIsWithheld() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(
+        alpha, "unit", 0, FRIEND.withValue(Field.MARKING, "SECRET").withValue(Field.LABEL, null));
+    scheduler.runForMillis(1_000);
+    Origin origin = new Origin("sensor", scheduler.getTrueWallMillis());
+    scheduler.runForMillis(1_000);
+    saveReport(alpha, "unit", 0, FRIEND.withValue(Field.MARKING, "").withValue(Field.LABEL, null));
+
+    saveRequest(alpha, new Request.Naming("unit", 0, origin, 0, "HQ"));
+    scheduler.runForMillis(3_000);
+
+    assertThat(getAttributes(alpha, "unit").label()).isEqualTo("HQ");
+    assertThat(getAttributes(bravo, "alpha:unit").label()).isEmpty();
+  }
+
+  @Test
+  void positionFromAnUnlistedPeriodIsWithheld() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(
+        alpha,
+        "unit",
+        "sensor",
+        0.5,
+        FRIEND.withValue(Field.MARKING, "SECRET"),
+        Quality.NONE.withAccuracy(new Accuracy(5, Float.NaN, Float.NaN, Float.NaN)));
+    scheduler.runForMillis(1_000);
+    Quality coarse =
+        Quality.NONE.withAccuracy(new Accuracy(3_000, Float.NaN, Float.NaN, Float.NaN));
+
+    saveReport(alpha, "unit", "sensor", 0.51, FRIEND.withValue(Field.MARKING, ""), coarse);
+    scheduler.runForMillis(3_000);
+
+    assertThat(getLatitude(alpha, "unit")).isEqualTo(0.5);
+    assertThat(isShown(bravo, "alpha:unit")).isFalse();
+    saveReport(alpha, "unit", 0.5001, FRIEND.withValue(Field.MARKING, ""));
+    waitUntil(() -> isShown(bravo, "alpha:unit"));
   }
 
   @Test

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.track.Affiliation;
@@ -275,6 +276,31 @@ class FederatedImportTest extends FederatedClusters {
 
     assertThat(showsAffiliation(bravo, "alpha:p", Affiliation.FRIEND)).isTrue();
     assertThat(showsAffiliation(bravo, "alpha:q", Affiliation.HOSTILE)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, NEUTRAL", "true,", "false, NEUTRAL", "false,"})
+  void laterDecisionAboutAMergedImportOutlastsItsSeparation(boolean exports, Affiliation later) {
+    connectClusters(exports ? TrackFilter.ALL : null);
+    setFilter(TrackFilter.ALL, List.of());
+    saveReport(alpha, "p", 0, FRIEND);
+    saveReport(alpha, "q", 0, FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:q"));
+    amendAffiliation(bravo, "alpha:p", Affiliation.UNKNOWN);
+    scheduler.runForMillis(2_000);
+    amendAffiliation(bravo, "alpha:q", Affiliation.HOSTILE);
+    scheduler.runForMillis(2_000);
+    mergeTracks(alpha, "q", "p");
+    assertThat(showsAffiliation(bravo, "alpha:p", Affiliation.HOSTILE)).isTrue();
+    amendAffiliation(bravo, "alpha:p", later);
+    scheduler.runForMillis(2_000);
+
+    mergeTracks(alpha, "q", "");
+
+    for (String id : List.of("alpha:p", "alpha:q"))
+      assertThat(getAttributes(bravo, id).getShownAffiliation())
+          .as(id)
+          .isEqualTo(later == null ? Affiliation.FRIEND : later);
   }
 
   @Test
