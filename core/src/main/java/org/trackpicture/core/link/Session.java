@@ -243,6 +243,7 @@ final class Session {
   private boolean canOvertakeShare(Channel priority, long nowMillis) {
     return priority != Channel.PICTURE
         && peer.isSlow()
+        && 4 * peer.getGrantedKbps() < peer.getLinkKbps()
         && (isHeartbeatDue(nowMillis) || feedback.isAcknowledgementDue(nowMillis))
         && peer.pacer.getWaitMillis() > getPackingIntervalMillis()
         && peer.pacer.isOpen(true)
