@@ -11,7 +11,7 @@ import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.SourceMonitor;
 
 /**
- * The fast peers that this post does not hear although it hears most others. Such a peer is lost,
+ * The fast peers with which this post has lost contact, although it hears most others. Such a peer is lost,
  * or the path to it is cut. Only a third post can tell which, so a subscription names them.
  */
 final class CutPaths {
@@ -41,7 +41,8 @@ final class CutPaths {
           || view.hasRadioEnd(peerId)) {
         continue;
       }
-      if (links.isSilent(peerId) || nowMillis - links.getLastHeardMillis(peerId) > MAX_GAP_MILLIS) {
+      // A peer that does not hear this post stops sending entries to it.
+      if (links.isSilent(peerId) || links.isUnheardBy(peerId) || nowMillis - links.getLastHeardMillis(peerId) > MAX_GAP_MILLIS) {
         cutIds.set(peerId);
         reachableCutCount += view.isReachable(peerId) ? 1 : 0;
       } else {

@@ -162,12 +162,12 @@ final class LogFollower {
         applyQueue.addLog(log);
       }
       Grant grant = view.getGrant(log.getShard());
+      ShardFollower follower = followers.get(log.getShard());
       // A standby that does not hear another member can also miss the grant that replaces it.
       boolean follows =
           grant != null
-              && (log.getShardReplica().getPublishingEpoch() == 0 || hasSilentPartner(grant))
+              && (log.getShardReplica().getPublishingEpoch() == 0 || hasSilentPartner(grant) || follower.getSources().needsOutsider(grant))
               && (followsAll || view.getRelayId(grant.standby().postId()) == view.getLocalPostId());
-      ShardFollower follower = followers.get(log.getShard());
       follower.updateSubscriptions(
           follows ? grant : null,
           snapshotsByPeer.containsKey(follower.getSources().getSubstituteId()),
@@ -186,7 +186,7 @@ final class LogFollower {
 
   private boolean hasSilentPartner(Grant grant) {
     return grant.getMemberIds().stream()
-        .anyMatch(postId -> postId != view.getLocalPostId() && cutPaths.isSilent(postId));
+        .anyMatch(postId -> postId != view.getLocalPostId() && links.isSilent(postId));
   }
 
   private BitSet findLatePrimaries() {

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
@@ -23,7 +23,7 @@ final class LogForwarder {
   /** With two of the longest hops, an owner's commit arrives well within the lag bound. */
   private static final long COMMIT_INTERVAL_MILLIS = TimeBase.HEARTBEAT_MILLIS;
 
-  /** What this post has sent as the owner or the first standby of one shard. */
+  /** What this post has sent as a member of one shard. */
   private static final class ShardState {
     private LogPosition announcedCommit = LogPosition.NONE;
     private long nextCommitMillis = Long.MIN_VALUE;
@@ -62,7 +62,7 @@ final class LogForwarder {
   void forwardEntries(LogMessage.Forward message) {
     long nowMillis = clock.getMonotonicMillis();
     forEachFollower(
-        view.getGrant(message.shard()), session -> session.forwardEntries(message, nowMillis));
+        selectOutsiders(view.getGrant(message.shard())), session -> session.forwardEntries(message, nowMillis));
   }
 
   /** Returns the post that sends the entries of {@code grant}, unless a forwarder does. */
@@ -76,9 +76,9 @@ final class LogForwarder {
    * them, and not until the retransmission.
    */
   void forwardSecondNotice(Grant grant, LogPosition position, LogPosition commit) {
-    forwardPosition(grant, Kind.SECOND_NOTICE, position, session -> true);
+    forwardPosition(Kind.SECOND_NOTICE, grant.shard(), position, selectOutsiders(grant));
     if (commit.epoch() == position.epoch()) {
-      forwardPosition(grant, Kind.EARLY_COMMIT, commit, session -> true);
+      forwardPosition(Kind.EARLY_COMMIT, grant.shard(), commit, selectOutsiders(grant));
     }
   }
 
@@ -95,33 +95,30 @@ final class LogForwarder {
     }
     if (nowMillis - state.firstNoticeMillis < TimeBase.VOTE_BOUND_MILLIS) {
       forwardPosition(
-          grant,
           isOneOfTwo ? Kind.FIRST_NOTICE : Kind.EARLY_COMMIT,
+          grant.shard(),
           position,
-          session -> session.findProgress(grant.shard()).isEmpty());
+          selectOutsiders(grant).and(id -> !server.hasSubscription(id, grant.shard())));
     }
   }
 
-  private void forwardPosition(
-      Grant grant, Kind kind, LogPosition position, Predicate<FollowerSession> isReceiver) {
+  private void forwardPosition(Kind kind, int shard, LogPosition position, IntPredicate isReceiver) {
     if (!view.isRadio(view.getLocalPostId())) {
-      forEachFollower(
-          grant,
-          session -> {
-            if (isReceiver.test(session)) {
-              session.forwardPosition(kind, grant.shard(), position);
-            }
-          });
+      forEachFollower(isReceiver, session -> session.forwardPosition(kind, shard, position));
     }
+  }
+
+  private static IntPredicate selectOutsiders(@Nullable Grant grant) {
+    List<Integer> memberIds = grant == null ? List.of() : grant.getMemberIds();
+    return postId -> !memberIds.contains(postId);
   }
 
   /** An overdue peer still gets its copy, because this post may be the one that hears nothing. */
-  private void forEachFollower(@Nullable Grant grant, Consumer<FollowerSession> action) {
-    List<Integer> memberIds = grant == null ? List.of() : grant.getMemberIds();
+  private void forEachFollower(IntPredicate isReceiver, Consumer<FollowerSession> action) {
 
     for (int peerId = 0; peerId < view.getRoster().posts().size(); peerId++) {
       if (peerId != view.getLocalPostId()
-          && !memberIds.contains(peerId)
+          && isReceiver.test(peerId)
           && view.getRoster().isMember(peerId)
           && rates.followsLogs(peerId)
           && links.isHeard(peerId)
@@ -132,21 +129,26 @@ final class LogForwarder {
   }
 
   /**
-   * Announces the commit of {@code log} if this post owns it. A follower that hears no standby, or
-   * whose notice was lost with its standby, then needs neither a subscription nor the next epoch.
+   * Announces the commit of {@code log}: an owner to every follower, and a second standby to the other
+   * members. A post that misses a notice, because of a cut or its standby's loss, then needs neither
+   * a subscription nor the next epoch.
    */
   void announceCommit(ReplicatedLog log, long nowMillis) {
-    Grant grant = view.getGrant(log.getShard());
-    ShardState state = states[log.getShard()];
+    int shard = log.getShard();
+    Grant grant = view.getGrant(shard);
+    ShardState state = states[shard];
     LogPosition commit = log.getStore().getCommit();
-    if (grant == null || grant.owner().postId() != view.getLocalPostId()) {
+    if (grant == null) {
       return;
     }
-    if (commit.isAfter(state.tailEnd) && hasFailed(grant.standby())) {
+    boolean isOwner = grant.owner().postId() == view.getLocalPostId();
+    boolean isSecondStandby =
+        grant.standbys().size() > 1 && grant.getLastStandby().postId() == view.getLocalPostId();
+    if (isOwner && commit.isAfter(state.tailEnd) && hasFailed(grant.standby())) {
       announceTail(log, state.tailEnd, commit);
       state.tailEnd = commit;
-    } else if (commit.isAfter(state.announcedCommit) && nowMillis >= state.nextCommitMillis) {
-      forwardPosition(grant, Kind.EARLY_COMMIT, commit, session -> true);
+    } else if ((isOwner || isSecondStandby) && commit.isAfter(state.announcedCommit) && nowMillis >= state.nextCommitMillis) {
+      forwardPosition(Kind.EARLY_COMMIT, shard, commit, id -> isOwner || grant.getMemberIds().contains(id));
     } else {
       return;
     }

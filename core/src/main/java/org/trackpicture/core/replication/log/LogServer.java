@@ -38,6 +38,11 @@ final class LogServer {
     return session;
   }
 
+  boolean hasSubscription(int peerId, int shard) {
+    FollowerSession session = sessionsByPeer.get(peerId);
+    return session != null && session.findProgress(shard).isPresent();
+  }
+
   void removeSessions(IntPredicate isPeerRemoved) {
     if (sessions.removeIf(session -> isPeerRemoved.test(session.getPeerId()))) {
       sessionsByPeer.keySet().removeIf(isPeerRemoved::test);

@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication.log;
 
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
@@ -20,6 +21,12 @@ final class LogSources {
 
   /** A longer pause of a primary that is heard shows a retransmission on a long or lossy path. */
   private static final double CLAIM_TIMEOUT_IDLE_INTERVALS = 2.5;
+
+  /**
+   * After a cut, the silence, a new subscription and its answer each take the one-way delay. From
+   * this delay on, they come close to the lag bound, so a member subscribes beforehand.
+   */
+  private static final int MIN_REDUNDANCY_DELAY_MILLIS = 450;
 
   /** The replacement of a lost standby explains this much lag, so the follower has no backlog. */
   private static final int MAX_REPLACEMENT_LAG_MILLIS =
@@ -110,7 +117,7 @@ final class LogSources {
     if (preferredId != primaryId) {
       // A first standby is often replaced because its successor does not hear it. It cannot detect
       // that, so it has a substitute until the successor's first claim.
-      boolean wasPublisher = primaryId == NONE && substituteId == NONE && isCurrent;
+      boolean wasPublisher = primaryId == NONE && isCurrent;
       claimDueMillis = wasPublisher ? nowMillis : Long.MAX_VALUE;
     }
     boolean isPrimarySilent =
@@ -123,11 +130,7 @@ final class LogSources {
 
     boolean delivers = !isPrimarySilent && nowMillis < primaryDeadlineMillis;
     isPrimaryLate = !delivers && primaryId != NONE && view.isReachable(primaryId);
-    // Only a post outside the group can still get the notices of all standbys.
-    boolean lacksNotices =
-        grant.getMemberIds().contains(view.getLocalPostId())
-            && !cutPaths.findCutMemberIds(grant).isEmpty();
-    int outsiderId = lacksNotices && !isOverloaded ? findOutsider(grant) : NONE;
+    int outsiderId = !isOverloaded && needsOutsider(grant) ? findOutsider(grant) : NONE;
     if (outsiderId != NONE && hasNoBacklog(nowMillis) && !isSubstituteBusy) {
       substituteId = outsiderId;
       nextSubstituteMillis = trialEndMillis;
@@ -151,6 +154,20 @@ final class LogSources {
       nextSubstituteMillis = trialEndMillis;
     }
     proposedStandbyId = NONE;
+  }
+
+  /** After a cut between members, only a post outside the group gets the notices of all standbys. */
+  boolean needsOutsider(Grant grant) {
+    int localId = view.getLocalPostId();
+    List<Integer> memberIds = grant.getMemberIds();
+    return memberIds.contains(localId)
+        && memberIds.stream()
+            .anyMatch(
+                id ->
+                    id != localId
+                        && (cutPaths.isCut(id)
+                            || view.getLinkDelayMillis(localId) + view.getLinkDelayMillis(id)
+                                >= MIN_REDUNDANCY_DELAY_MILLIS));
   }
 
   private int findOutsider(Grant grant) {

@@ -86,11 +86,10 @@ final class ShardFollower {
       sources.clearSources();
     } else {
       // A replaced first standby has had no source, and the owner may not reach it.
-      lacksEntries = oldPrimaryId == NONE && oldSubstituteId == NONE;
+      lacksEntries = oldPrimaryId == NONE && grant.standby().postId() != view.getLocalPostId();
       // A post that is far behind would get its backlog twice.
       cutIds = isOverloaded || !sources.hasNoBacklog(nowMillis) ? List.of() : findCutIds(grant);
-      int senderId = LogForwarder.getSenderId(grant, view);
-      hasSenderPathChanged = cutIds.contains(senderId) != subscribedCutIds.contains(senderId);
+      hasSenderPathChanged = hasSenderPathChanged(grant);
       sources.selectSources(grant, isSubstituteBusy, isOverloaded, nowMillis);
     }
     boolean restarts = log.takeFailure() || hasSenderPathChanged;
@@ -103,6 +102,14 @@ final class ShardFollower {
         || oldSubstituteId != sources.getSubstituteId()) {
       changeSources(toPeerIds(oldPrimaryId, oldSubstituteId), restarts);
     }
+  }
+
+  /** A member's cut partner can become the owner by a grant that this post learns only late. */
+  private boolean hasSenderPathChanged(Grant grant) {
+    int senderId = LogForwarder.getSenderId(grant, view);
+    return cutIds.contains(senderId) != subscribedCutIds.contains(senderId)
+        || (!subscribedCutIds.containsAll(cutIds)
+            && grant.getMemberIds().contains(view.getLocalPostId()));
   }
 
   /** The last entries of a lost owner can have reached its standbys, but no follower. */
