@@ -42,5 +42,29 @@ standby. `busyShardRefusesNoReportWhileItsStandbyIsReplaced` covers the backlog.
 A simulated double loss at full load failed 1,308 attempts, of which 1,000 belonged to two radios that lost their relay. The copy for a radio's third member took the uplink just as its backlog could leave.
 That copy now waits 5 s. With that and the second backup relay, a like run failed 250. It killed the same two posts in the other order.
 
-Half of those are `unknown` for another reason. The second loss makes the newest member the owner, and that has known the log for under 5 s. It cannot tell whether a superseded retry was saved by its first copy.
-Its answer could state how long it has known the log, for the ingress to compare with the request's age. That was not built; it is 0.04% of the reports of those 15 s.
+## A retry at the newest member (R51)
+
+Half of those were `unknown` for another reason, and in a later run at the full load about 120 of 165. The second loss makes the newest member the owner, which has known the log for under 5 s.
+It cannot tell whether a superseded retry was saved by its first copy, so it answered `unknown`.
+
+From cluster version 8, its answer states for how long it has known the log. The ingress compares that with the request's age, and keeps `superseded` if the first copy is younger. Both are
+durations, so no clocks are compared. A relay does not know the age of its radio's earlier copies, and such retries stay `unknown`. The test is
+`ResultLimitTest.newestMemberSupersedesARetryThatIsYoungerThanItsLog`. The answer grows by one byte.
+
+Making the older standby the owner would have avoided the case only where two members survive. Sending the tags of the last 5 s with each copy would take about 13 kB for a busy shard.
+
+## The least time of a result (R88)
+
+With a one-way delay of 0.6 s between all posts, against the deadline of 4.5 s:
+
+| Lost member | The earliest affected report leaves at | Grant | Its result arrives at | Time | With the best further change that was calculated |
+| --- | --- | --- | --- | --- | --- |
+| First standby | -1.2 s | 2.4 s | 3.0 s | 4.2 s | |
+| Owner, before it has sequenced | -0.6 s | 2.4 s | 4.2 s | 4.8 s | 4.2 s, if the ingress derived the result from the standby's notice |
+| Owner, before its answer | -1.8 s | 2.4 s | 3.0 s | 4.8 s | 3.9 s, if the standbys answered retries before the vote |
+| Second standby | -1.2 s | 3.3 s | 3.9 s | 5.1 s | 4.5 s without any batching, if two partners' promises replaced the prepare phase |
+
+The last row decides the expected failure, and even a change of Paxos's quorums would not bring it below the deadline. None of the three was built. The results are true, and arrive within 5 s.
+
+The test's busy shard also refused reports by chance: with nine seeds, three runs failed 628 to 10,219 reports, and the others at most 7. One lost datagram holds a log back for 1.3 s on a link without
+repairs, and the backlog's limit was only 2.7 s of that load. A group of followers now always has the doubled limit. One of nine runs then failed 2,490, and the others at most 10.

@@ -30,6 +30,17 @@ facts arrive, with a member that is marked as partial. That member must never be
 and an ordinary takeover must not use the mark, since it would turn a whole log into a partial one. It changes the rule that any running member
 can continue, on which the grants and the Spin model rest, and was not built.
 
+A trace of that test leaves little else to gain. Its copy has 144,042 bytes, or 19 bits per track, which is 5.0 s of the radio's payload.
+
+| Phase | Ends at | Least time |
+| --- | --- | --- |
+| The owner is overdue | 0.57 s | 0.57 s |
+| The radio reports its replica | 1.00 s | 0, if the first parts left beforehand |
+| The facts arrive | 6.41 s | 5.2 s |
+| The acknowledgement, the vote and the first entry | 7.29 s | 0.7 s |
+
+The stall is thus 1.13 times its floor of 6.5 s, and the floor is above the bound.
+
 **Tests.** `HiddenFactsCopyTest` and `HeavyFactsTest`. `HeavyFactsTest.radioBecomesTheStandbyOfAWholePictureWithThreeSensors` is an expected failure.
 `ScriptedCluster.blockShardTransfers` relied on large facts to block a copy, and now uses long source names for that.
 

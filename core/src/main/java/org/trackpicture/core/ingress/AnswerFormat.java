@@ -52,7 +52,7 @@ final class AnswerFormat {
     if (isUsual) {
       writeResult(answer.results().get(0), writer);
     } else {
-      writer.writeBoolean(answer.answersRetry()).writeUnsigned(answer.refuserNumber());
+      writeRetryState(answer, writer).writeUnsigned(answer.refuserNumber());
       writer.writeList(answer.results(), this::writeResult);
     }
     return writer.toByteArray();
@@ -61,13 +61,24 @@ final class AnswerFormat {
   ForwardAnswer readAnswer(ByteReader reader) {
     long header = reader.readSigned();
     batchId += header >> 1;
-    return (header & 1) != 0
-        ? new ForwardAnswer(batchId, false, 0, List.of(readResult(reader)))
-        : new ForwardAnswer(
-            batchId,
-            reader.readBoolean(),
-            reader.readUnsigned(),
-            reader.readList(this::readResult));
+    if ((header & 1) != 0) {
+      return new ForwardAnswer(batchId, false, 0, List.of(readResult(reader)));
+    }
+    long retryState = reader.readUnsigned();
+    return new ForwardAnswer(
+        batchId,
+        retryState > 0,
+        reader.readUnsigned(),
+        reader.readList(this::readResult),
+        ForwardAnswer.FULL_HISTORY_MILLIS - Math.max(0, retryState - 1));
+  }
+
+  /**
+   * Writes 0, or for a retry 1 plus the missing history. Before cluster version 8, none is missing.
+   */
+  private static ByteWriter writeRetryState(ForwardAnswer answer, ByteWriter writer) {
+    return writer.writeUnsigned(
+        answer.answersRetry() ? 1 + ForwardAnswer.FULL_HISTORY_MILLIS - answer.historyMillis() : 0);
   }
 
   private void writeResult(Result result, ByteWriter writer) {

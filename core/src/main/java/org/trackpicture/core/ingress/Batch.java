@@ -114,6 +114,11 @@ final class Batch {
     return Math.max(clock.getMonotonicMillis(), createdMillis + clock.getWallMillis() - baseMillis);
   }
 
+  /** Returns the age of the first copy. A relay does not know that of its radio's earlier ones. */
+  long getMaxAgeMillis(Clock clock) {
+    return terms.isRetry() ? Long.MAX_VALUE : getTimeWithSuspensionMillis(clock) - createdMillis;
+  }
+
   /** Gives the results to the submission. {@code expectedGeneration} includes a running vote. */
   void completeRequests(List<Result> results, int expectedGeneration, long nowMillis) {
     for (int index = 0; index < requests.size(); index++) {

@@ -35,7 +35,7 @@ public final class ForwardReceiver {
     this.ownership = ownership;
     this.ingress = ingress;
     directCopies.registerHandler();
-    ingress.setLocalOwner(this::submitToOwner);
+    ingress.setLocalOwner(this::submitToOwner, ownership::getHistoryMillis);
     sessions = new ForwardSessions(clock, messenger);
     sessions.registerHandler(this::onForward);
   }
@@ -51,7 +51,17 @@ public final class ForwardReceiver {
           ingress.getTrackLimitMonitor().recordResults(requests.requests(), results, nowMillis);
           long number = membership.getLocalIncarnation().number();
           List<Result> shifted = ForwardAnswer.shiftTimes(results, -forward.baseMillis());
-          answerSender.accept(ForwardAnswer.create(forward.batchId(), requests, number, shifted));
+          // A relay's ingress has resolved the doubts itself.
+          long historyMillis =
+              forward.proxyTimeoutMillis() > 0
+                  ? ForwardAnswer.FULL_HISTORY_MILLIS
+                  : ownership.getHistoryMillis(requests.shard());
+          ForwardAnswer answer =
+              ForwardAnswer.create(forward.batchId(), requests, number, shifted, historyMillis);
+          answerSender.accept(
+              membership.getRoster().clusterVersion() >= ClusterVersions.V8
+                  ? answer
+                  : answer.resolveDoubts(requests.requests(), Long.MAX_VALUE));
         };
     long timeoutMillis = forward.proxyTimeoutMillis();
     if (timeoutMillis > 0) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -87,6 +88,7 @@ public final class Ingress {
 
   private BiConsumer<ShardRequests, Consumer<List<Result>>> localOwner =
       (requests, onResults) -> {};
+  private IntToLongFunction localHistoryMillis = shard -> 0;
 
   private long nextBatchId;
   private int pendingRequestCount;
@@ -119,8 +121,11 @@ public final class Ingress {
   }
 
   /** {@code localOwner} takes the requests of this post's shards, which are never encoded. */
-  void setLocalOwner(BiConsumer<ShardRequests, Consumer<List<Result>>> localOwner) {
+  void setLocalOwner(
+      BiConsumer<ShardRequests, Consumer<List<Result>>> localOwner,
+      IntToLongFunction localHistoryMillis) {
     this.localOwner = localOwner;
+    this.localHistoryMillis = localHistoryMillis;
   }
 
   private void onDirectRefusal(int senderId, DirectCopy.Refusal refusal) {
@@ -382,7 +387,14 @@ public final class Ingress {
     long number = localPost.getIncarnation().number();
     localOwner.accept(
         requests,
-        results -> localAnswers.add(ForwardAnswer.create(batchId, requests, number, results)));
+        results ->
+            localAnswers.add(
+                ForwardAnswer.create(
+                    batchId,
+                    requests,
+                    number,
+                    results,
+                    localHistoryMillis.applyAsLong(requests.shard()))));
   }
 
   private void onAnswer(int senderId, ForwardAnswer answer) {
@@ -390,7 +402,8 @@ public final class Ingress {
     if (batch == null) {
       return;
     }
-    List<Result> results = answer.results();
+    List<Result> results =
+        answer.resolveDoubts(batch.requests, batch.getMaxAgeMillis(clock)).results();
     Route route = batch.route;
     boolean isNewestCopy = route != null && route.target().postId() == senderId;
     if (batch.wasRetried

@@ -273,9 +273,6 @@ final class OwnerRole {
         submitted.mayBeSequenced()
             ? storedLog.getRecentUpdates().findResults(submitted, settings.precision())
             : Map.of();
-    boolean isHistoryUnknown =
-        submitted.mayBeSequenced()
-            && !storedLog.getRecentUpdates().isComplete(clock.getMonotonicMillis());
     long clusterTimeMillis = membership.getClusterTimeMillis();
     long startIndex = storedLog.getLog().getIndex();
     long backlogMillis = stream.getUnsavedBytes().getBacklogMillis(grant.getMemberIds());
@@ -293,12 +290,7 @@ final class OwnerRole {
           result instanceof Result.Refused || (earlier != null && earlier.savedAtMillis() != 0);
       mustWait |= sequencer.requireConfirmation(request, result) || !isFinal;
 
-      boolean isInDoubt =
-          isHistoryUnknown
-              && result instanceof Result.Superseded
-              && result.firstDecidedAtMillis() == 0
-              && !(request instanceof Request.Restoration);
-      results.add(isInDoubt ? new Result.Unknown() : result);
+      results.add(result);
     }
     if (storedLog.getLog().getIndex() > startIndex) {
       unflushedTags.add(submitted.tag());

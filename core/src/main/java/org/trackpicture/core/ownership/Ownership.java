@@ -89,6 +89,17 @@ public final class Ownership {
     getMember(requests.shard()).submitRequests(requests, onResults);
   }
 
+  /**
+   * Returns for how long this post has known the updates of {@code shard}. A retry that it answers
+   * as superseded can have been saved by an earlier copy before that time.
+   */
+  public long getHistoryMillis(int shard) {
+    return getMember(shard)
+        .getStoredLog()
+        .getRecentUpdates()
+        .getHistoryMillis(clock.getMonotonicMillis());
+  }
+
   public void runDueTasks() {
     if (!localPost.isActive()) {
       return;

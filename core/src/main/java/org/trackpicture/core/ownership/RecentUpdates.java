@@ -59,10 +59,9 @@ final class RecentUpdates {
     startMillis = nowMillis;
   }
 
-  /** Returns whether every update that an ingress can still be waiting for is here. */
-  boolean isComplete(long nowMillis) {
-    // Exceeds the time for which an ingress waits for a result.
-    return nowMillis - startMillis >= TimeBase.RESULT_BOUND_MILLIS;
+  /** Returns for how long every update is here. An ingress waits for less than the maximum. */
+  long getHistoryMillis(long nowMillis) {
+    return Math.min(nowMillis - startMillis, TimeBase.RESULT_BOUND_MILLIS);
   }
 
   void addBatch(

@@ -193,6 +193,18 @@ class MessageFormatTest {
         .isEqualTo(answer);
   }
 
+  @Test
+  void supersededRetryIsUnknownOnlyIfItIsOlderThanTheOwnersHistory() {
+    List<Result> results = List.of(new Result.Superseded(90, 3, 17));
+    byte[] bytes = new AnswerFormat().encodeAnswer(new ForwardAnswer(7, true, 0, results, 2_000));
+    ForwardAnswer answer = new AnswerFormat().readAnswer(new ByteReader(bytes));
+    List<Request> requests = List.of(createReport("track", 0));
+
+    assertThat(answer.resolveDoubts(requests, 2_000).results()).isEqualTo(results);
+    assertThat(answer.resolveDoubts(requests, 2_001).results())
+        .containsExactly(new Result.Unknown());
+  }
+
   private static Request createReport(String trackId, int offset) {
     return new Request.Report(
         trackId,

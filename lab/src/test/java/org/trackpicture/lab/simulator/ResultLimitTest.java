@@ -121,6 +121,33 @@ class ResultLimitTest {
   }
 
   @Test
+  void newestMemberSupersedesARetryThatIsYoungerThanItsLog() {
+    ScriptedCluster script = ScriptedCluster.createPairs(5, 1);
+    script.saveReport(script.owner);
+    script.standby.crashProcess();
+    script.runUntil(
+        "the standby is replaced", () -> script.getGrant().epoch() > script.initialEpoch);
+    Machine ingress =
+        script.others.stream()
+            .filter(machine -> !script.getGrant().getMemberIds().contains(machine.postId))
+            .findFirst()
+            .orElseThrow();
+    script.runForMillis(500);
+
+    List<Submission> reports =
+        script.cluster.submitRequests(
+            ingress,
+            List.of(
+                script.workload.createReport(script.trackId, -20_000),
+                script.workload.createReport(
+                    script.workload.getTrackId(ScriptedCluster.SHARD, 1), 0)));
+    script.owner.crashProcess();
+
+    assertThat(script.awaitResult(reports.get(0))).isInstanceOf(Result.Superseded.class);
+    assertThat(script.awaitResult(reports.get(1))).isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
   @ExpectedFailure(bug = "reports-fail-during-takeover", message = "failed reports")
   void noReportFailsWhileALostPostIsReplaced() {
     LoadedCluster loaded =

@@ -11,8 +11,9 @@ import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.SourceMonitor;
 
 /**
- * The fast peers with which this post has lost contact, although it hears most others. Such a peer is lost,
- * or the path to it is cut. Only a third post can tell which, so a subscription names them.
+ * The fast peers with which this post has lost contact, although it hears most others. Such a peer
+ * is lost, or the path to it is cut. Only a third post can tell which, so a subscription names
+ * them.
  */
 final class CutPaths {
   /** Two heartbeats are missing. The link layer needs more for a peer that is no source. */
@@ -42,7 +43,9 @@ final class CutPaths {
         continue;
       }
       // A peer that does not hear this post stops sending entries to it.
-      if (links.isSilent(peerId) || links.isUnheardBy(peerId) || nowMillis - links.getLastHeardMillis(peerId) > MAX_GAP_MILLIS) {
+      if (links.isSilent(peerId)
+          || links.isUnheardBy(peerId)
+          || nowMillis - links.getLastHeardMillis(peerId) > MAX_GAP_MILLIS) {
         cutIds.set(peerId);
         reachableCutCount += view.isReachable(peerId) ? 1 : 0;
       } else {

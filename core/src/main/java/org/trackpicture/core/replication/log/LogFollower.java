@@ -166,7 +166,9 @@ final class LogFollower {
       // A standby that does not hear another member can also miss the grant that replaces it.
       boolean follows =
           grant != null
-              && (log.getShardReplica().getPublishingEpoch() == 0 || hasSilentPartner(grant) || follower.getSources().needsOutsider(grant))
+              && (log.getShardReplica().getPublishingEpoch() == 0
+                  || hasSilentPartner(grant)
+                  || follower.getSources().needsOutsider(grant))
               && (followsAll || view.getRelayId(grant.standby().postId()) == view.getLocalPostId());
       follower.updateSubscriptions(
           follows ? grant : null,

@@ -62,7 +62,8 @@ final class LogForwarder {
   void forwardEntries(LogMessage.Forward message) {
     long nowMillis = clock.getMonotonicMillis();
     forEachFollower(
-        selectOutsiders(view.getGrant(message.shard())), session -> session.forwardEntries(message, nowMillis));
+        selectOutsiders(view.getGrant(message.shard())),
+        session -> session.forwardEntries(message, nowMillis));
   }
 
   /** Returns the post that sends the entries of {@code grant}, unless a forwarder does. */
@@ -102,7 +103,8 @@ final class LogForwarder {
     }
   }
 
-  private void forwardPosition(Kind kind, int shard, LogPosition position, IntPredicate isReceiver) {
+  private void forwardPosition(
+      Kind kind, int shard, LogPosition position, IntPredicate isReceiver) {
     if (!view.isRadio(view.getLocalPostId())) {
       forEachFollower(isReceiver, session -> session.forwardPosition(kind, shard, position));
     }
@@ -129,9 +131,9 @@ final class LogForwarder {
   }
 
   /**
-   * Announces the commit of {@code log}: an owner to every follower, and a second standby to the other
-   * members. A post that misses a notice, because of a cut or its standby's loss, then needs neither
-   * a subscription nor the next epoch.
+   * Announces the commit of {@code log}: an owner to every follower, and a second standby to the
+   * other members. A post that misses a notice, because of a cut or its standby's loss, then needs
+   * neither a subscription nor the next epoch.
    */
   void announceCommit(ReplicatedLog log, long nowMillis) {
     int shard = log.getShard();
@@ -147,8 +149,11 @@ final class LogForwarder {
     if (isOwner && commit.isAfter(state.tailEnd) && hasFailed(grant.standby())) {
       announceTail(log, state.tailEnd, commit);
       state.tailEnd = commit;
-    } else if ((isOwner || isSecondStandby) && commit.isAfter(state.announcedCommit) && nowMillis >= state.nextCommitMillis) {
-      forwardPosition(Kind.EARLY_COMMIT, shard, commit, id -> isOwner || grant.getMemberIds().contains(id));
+    } else if ((isOwner || isSecondStandby)
+        && commit.isAfter(state.announcedCommit)
+        && nowMillis >= state.nextCommitMillis) {
+      forwardPosition(
+          Kind.EARLY_COMMIT, shard, commit, id -> isOwner || grant.getMemberIds().contains(id));
     } else {
       return;
     }

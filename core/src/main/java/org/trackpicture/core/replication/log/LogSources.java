@@ -156,7 +156,9 @@ final class LogSources {
     proposedStandbyId = NONE;
   }
 
-  /** After a cut between members, only a post outside the group gets the notices of all standbys. */
+  /**
+   * After a cut between members, only a post outside the group gets the notices of all standbys.
+   */
   boolean needsOutsider(Grant grant) {
     int localId = view.getLocalPostId();
     List<Integer> memberIds = grant.getMemberIds();
