@@ -365,7 +365,10 @@ final class Backlog {
   private void followCatchUp(long nowMillis) {
     if (lastFrameMillis < nowMillis - MIN_OUTAGE_MILLIS) {
       extendCatchUp(nowMillis + SCAN_MILLIS);
-      deferralEndMillis = nowMillis;
+      deferralEndMillis = Math.min(deferralEndMillis, nowMillis);
+    }
+    if (lastFrameMillis < deferralEndMillis && deferralEndMillis <= nowMillis) {
+      Arrays.stream(groups).forEach(group -> group.sweep.addSlots(group.savedSlots));
     }
     lastFrameMillis = nowMillis;
     if (catchUpMillis == Long.MAX_VALUE

@@ -46,6 +46,15 @@ final class SlotSweep {
     masks[block] |= 1L << slot;
   }
 
+  /** Adds the slots of {@code others} that this sweep lacks, with their times. */
+  void addSlots(SlotSweep others) {
+    for (int slot = 0; slot < others.slotSinceMillis.length; slot++) {
+      if (others.containsSlot(slot)) {
+        addSlot(slot, others.slotSinceMillis[slot]);
+      }
+    }
+  }
+
   void removeSlot(int slot) {
     if (containsSlot(slot)) {
       masks[slot / BLOCK_SLOT_COUNT] &= ~(1L << slot);

@@ -187,7 +187,7 @@ class BacklogHoldTest {
       addChange(Priority.ROUTINE, 1_400 - elapsedMillis);
       recordFrame(-elapsedMillis);
     }
-    addChange(Priority.ROUTINE, 1_400 - 10_000);
+    addChange(Priority.WIDE, 100 - 10_000);
     assertThat(backlog.containsEntry(overdue, overdue.index)).isTrue();
 
     recordFrame(-10_000);
