@@ -33,7 +33,7 @@ final class DatagramComposer {
 
   private static final double HIGH_LOSS_FRACTION = 0.06;
 
-  /** Above this part of its share of a radio's downlink, the picture has no room for repairs. */
+  /** If all senders use more of a radio's downlink, the picture has no room for repairs. */
   private static final double MAX_REPAIRED_SHARE_FRACTION = 0.5;
 
   /** Adds a repair to each datagram of a steady stream, whose interval is at least 90 ms. */
@@ -165,14 +165,26 @@ final class DatagramComposer {
         && !peer.wasFastAfter(nowMillis - RATE_DROP_RECOVERY_MILLIS)
         && peer.isSlow()
         && !peer.getAccessLink().isSlow()
-        && peer.path.getOutboundKbps() < MAX_REPAIRED_SHARE_FRACTION * peer.getGrantedKbps();
+        && peer.path.getOutboundKbps() + peer.getLinkKbps() - peer.getGrantedKbps()
+            < MAX_REPAIRED_SHARE_FRACTION * peer.getLinkKbps();
   }
 
   /** Returns a repair if one is worth a datagram of its own. */
   @Nullable Repair pollDueRepair(long nowMillis) {
-    return encoder.isDue(nowMillis)
-        ? encoder.createRepair(nowMillis, outbound.getFirstUnacknowledged(), Integer.MAX_VALUE)
-        : null;
+    return encoder.isDue(nowMillis) ? createRepair(Integer.MAX_VALUE, nowMillis) : null;
+  }
+
+  /**
+   * A large repair takes only the part of a radio's downlink that segments leave idle. Heartbeats
+   * and acknowledgements ignore the pacer, so their repairs could otherwise keep it closed.
+   */
+  private @Nullable Repair createRepair(int maxSymbolBytes, long nowMillis) {
+    return encoder.createRepair(
+        nowMillis,
+        outbound.getFirstUnacknowledged(),
+        peer.isSlow() && !peer.pacer.isIdle()
+            ? Math.min(maxSymbolBytes, Repair.LENGTH_BYTES + MAX_SMALL_SEGMENT_BYTES)
+            : maxSymbolBytes);
   }
 
   /**
@@ -197,9 +209,7 @@ final class DatagramComposer {
     PeerStatus status = takeStatus(nowMillis);
     Repair repair = dueRepair;
     if (repair == null && encoder.isUseful(nowMillis)) {
-      repair =
-          encoder.createRepair(
-              nowMillis, outbound.getFirstUnacknowledged(), freeBytes - MAX_SECTION_HEADER_BYTES);
+      repair = createRepair(freeBytes - MAX_SECTION_HEADER_BYTES, nowMillis);
     }
     if (repair != null) {
       context.counters().sent.addSection(TrafficCounters.Kind.REPAIR, repair.symbol().length);

@@ -14,6 +14,9 @@ final class DownlinkShare {
   /** Covers heartbeats and keeps every channel moving. */
   private static final int MIN_KBPS = 8;
 
+  /** Leaves a relay a quarter beside a copy of a log, which is enough for the watched tracks. */
+  private static final int MIN_RELAY_WEIGHT = 6;
+
   private static final Comparator<DownlinkShare> BY_DESCENDING_USAGE =
       Comparator.comparingDouble(DownlinkShare::getUsagePerWeight).reversed();
 
@@ -21,6 +24,10 @@ final class DownlinkShare {
   private double shareKbps;
   private boolean isSilent;
   private boolean isSaturated;
+
+  /** Whether the traffic of the current interval has ended since. */
+  private boolean isReleased;
+
   private int weight = 1;
 
   DownlinkShare(double initialKbps) {
@@ -31,17 +38,19 @@ final class DownlinkShare {
     return (int) shareKbps;
   }
 
-  void setBacklogPriority(Channel priority) {
+  /** {@code isRelay} says whether this post is a radio, and takes its picture from this fast peer. */
+  void setBacklogPriority(Channel priority, boolean isRelay) {
     weight =
         switch (priority) {
           case CONTROL, LOG -> 16;
-          case REQUEST -> 4;
-          case PICTURE -> 1;
+          case REQUEST -> isRelay ? MIN_RELAY_WEIGHT : 4;
+          case PICTURE -> isRelay ? MIN_RELAY_WEIGHT : 1;
         };
   }
 
   void recordUsage(double intervalKbps, boolean isPeerSilent) {
-    usageKbps += (intervalKbps - usageKbps) / 2;
+    usageKbps += ((isReleased ? 0 : intervalKbps) - usageKbps) / 2;
+    isReleased = false;
     isSilent = isPeerSilent;
   }
 
@@ -54,6 +63,7 @@ final class DownlinkShare {
   boolean releaseUsage() {
     boolean wasUsed = usageKbps > MIN_KBPS;
     usageKbps = wasUsed ? 0 : usageKbps;
+    isReleased |= wasUsed;
     return wasUsed;
   }
 

@@ -79,7 +79,7 @@ final class FailureDetector {
 
   /** Returns whether the strongest local interest changed. */
   boolean setInterest(Interest interest, boolean isMonitored, long nowMillis) {
-    if (isMonitored == (interestStartMillis[interest.ordinal()] != NEVER)) {
+    if (isMonitored == hasInterest(interest)) {
       return false;
     }
     interestStartMillis[interest.ordinal()] = isMonitored ? nowMillis : NEVER;
@@ -93,6 +93,10 @@ final class FailureDetector {
       expectationStartMillis = nowMillis;
     }
     return localInterest != previous;
+  }
+
+  boolean hasInterest(Interest interest) {
+    return interestStartMillis[interest.ordinal()] != NEVER;
   }
 
   /** See {@link Links#setLazy}. Its end counts as a new interest. */

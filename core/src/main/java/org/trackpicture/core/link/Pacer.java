@@ -55,6 +55,11 @@ final class Pacer {
     balanceBytes = Math.max(balanceBytes - wireBytes, -2 * getUrgentCreditBytes());
   }
 
+  /** Returns whether the pacer has been open for two polls in which nothing was sent. */
+  boolean isIdle() {
+    return balanceBytes >= Math.min(bytesPerMilli * BURST_MILLIS, MAX_BURST_BYTES) / 2;
+  }
+
   private double getUrgentCreditBytes() {
     return URGENT_CREDIT_BYTES + Math.min(bytesPerMilli * URGENT_CREDIT_MILLIS, MAX_BURST_BYTES);
   }

@@ -282,14 +282,18 @@ final class RateEstimator {
     bottleneckKbps = Math.max(getFloorKbps(overflows), sortedKbps[(sortedKbps.length - 1) * 3 / 4]);
     // One interval of a radio holds only 8 datagrams, so the first sample can be 20% too low.
     double meanKbps = queueBits / queueMillis;
-    if (!isSevere && meanKbps >= UNDERUSE_FRACTION * configuredKbps) {
+    if ((!isSevere || configuredKbps < AccessLink.SLOW_KBPS) && isConfiguredRate(meanKbps)) {
       bottleneckKbps = Math.max(bottleneckKbps, meanKbps);
     }
-    isDrainingFastLink =
-        getMeasuredKbps() >= AccessLink.SLOW_KBPS
-            && bottleneckKbps >= UNDERUSE_FRACTION * configuredKbps;
+    isDrainingFastLink = getMeasuredKbps() >= AccessLink.SLOW_KBPS && isConfiguredRate(bottleneckKbps);
     millisSinceCongestion = 0;
     rateKbps = Math.min(configuredKbps, bottleneckKbps * DRAIN_FRACTION);
+  }
+
+  /** A radio delivers so few datagrams that two losses in a second take a tenth of its rate. */
+  private boolean isConfiguredRate(double deliveredKbps) {
+    return deliveredKbps
+        >= (configuredKbps < AccessLink.SLOW_KBPS ? DRAIN_FRACTION : UNDERUSE_FRACTION) * configuredKbps;
   }
 
   private double getFloorKbps(boolean overflows) {
@@ -304,7 +308,7 @@ final class RateEstimator {
   }
 
   private void raiseRate(long elapsedMillis, int maxKbps, int delaySeconds) {
-    if (bottleneckKbps >= UNDERUSE_FRACTION * configuredKbps) {
+    if (isConfiguredRate(bottleneckKbps)) {
       // The link has its configured rate; the queue came from senders that overlapped.
       rateKbps = configuredKbps;
     } else if (rateKbps < configuredKbps) {

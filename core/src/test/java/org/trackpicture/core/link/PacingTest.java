@@ -244,6 +244,41 @@ class PacingTest {
   }
 
   @Test
+  void relayKeepsAFifthOfItsRadioBesideALogOfAnotherPost() {
+    TestNetwork network = new TestNetwork(1, RADIO, SATELLITE, SATELLITE, SATELLITE);
+    Node radio = network.getNode(0);
+    network.monitorAll(Interest.MEMBERSHIP);
+    radio.links.setInterest(1, Interest.PICTURE, true);
+    Runnable load = () -> network.getNode(1).fillCapacity(0);
+    network.runFor(10_000, load);
+    IntStream.range(0, 1000)
+        .forEach(unused -> network.getNode(2).sendMessage(0, Channel.LOG, 1000));
+    network.runFor(3_000, load);
+
+    measureGoodputKbps(network, radio, 20_000, load);
+
+    assertThat(radio.getDeliveries(Channel.LOG).size() * 1000.0 / radio.getDeliveredBytes())
+        .isBetween(0.6, 0.8);
+  }
+
+  @Test
+  void successorOfARelayGetsTheWholeRadioAtOnce() {
+    DownlinkShare previous = new DownlinkShare(250);
+    DownlinkShare successor = new DownlinkShare(125);
+    List<DownlinkShare> shares = List.of(previous, successor);
+    previous.recordUsage(500, false);
+    previous.releaseUsage();
+    DownlinkShare.divideCapacity(shares, 250);
+
+    // Most of the interval was before the release.
+    previous.recordUsage(200, false);
+    successor.recordUsage(50, false);
+    DownlinkShare.divideCapacity(shares, 250);
+
+    assertThat(successor.getKbps()).isEqualTo(250);
+  }
+
+  @Test
   void manySendersWithBacklogsFillADownlinkWithData() {
     TestNetwork network =
         new TestNetwork(4, LossRecovery.AUTOMATIC, Collections.nCopies(72, SATELLITE));

@@ -42,6 +42,34 @@ class RadioRepairTest {
   }
 
   @Test
+  void repairsOnHeartbeatsDoNotStarveThePictureOnALongPath() {
+    TestNetwork longPath = new TestNetwork(1, SATELLITE.withDelay(280), RADIO.withRate(48));
+    Node distantRelay = longPath.getNode(0);
+    longPath.monitorAll(Links.Interest.PAIR);
+
+    longPath.runFor(60_000, () -> distantRelay.fillCapacity(1));
+
+    assertThat(distantRelay.getCount(REPAIR_COUNTER))
+        .isLessThan(longPath.getNode(1).getDeliveredBytes() / 20);
+  }
+
+  @Test
+  void backupSendsNoRepairsWhileTheRelayFillsTheLink() {
+    TestNetwork withBackup = new TestNetwork(1, SATELLITE, RADIO, SATELLITE);
+    Node backup = withBackup.getNode(2);
+    withBackup.monitorAll(Links.Interest.PAIR);
+    Runnable load = () -> withBackup.getNode(0).fillCapacity(1);
+    withBackup.runFor(5_000, load);
+
+    for (int count = 0; count < 100; count++) {
+      backup.sendMessage(1, Channel.PICTURE, 300);
+      withBackup.runFor(200, load);
+    }
+
+    assertThat(backup.getCount(REPAIR_COUNTER)).isZero();
+  }
+
+  @Test
   void postThatSendsNoPictureSendsNoRepairs() {
     sendTenMessagesPerSecond(Channel.LOG);
 

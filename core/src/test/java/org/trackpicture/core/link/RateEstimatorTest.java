@@ -59,6 +59,19 @@ class RateEstimatorTest {
   }
 
   @Test
+  void radioWhoseSendersOverlappedHasItsRateAgainOnceTheQueueHasDrained() {
+    RateEstimator radio = new RateEstimator(256, new Counters().getCounter("congestion_events"));
+    for (int delayMillis : new int[] {100, 180, 260, 340, 420}) {
+      radio.updateEstimate(List.of(new QueueDelayMeter.Interval(delayMillis, 225, 0.05)), 400, true);
+    }
+    assertThat(radio.getRateKbps()).isLessThan(225);
+
+    radio.updateEstimate(List.of(new QueueDelayMeter.Interval(0, 190, 0.05)), 400, true);
+
+    assertThat(radio.getRateKbps()).isEqualTo(256);
+  }
+
+  @Test
   void queueOfTrainLeavesDegradedEstimate() {
     estimator.setRateKbps(220);
     addIntervals(2, 300, 60, 0);
