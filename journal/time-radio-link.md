@@ -35,3 +35,17 @@ Together that was 2.6 s of its link. Votes matter only in `chaos`, where proposa
 
 One full-size relay and radio with nothing else on the link (`StreamLagBenchmark`, extended by outages) leave 0.01 s' worth over 4 s after a pause of 1.5 s, and 0.09 after
 an outage of 30 s. So the load fits, and each second of the link that a fault takes beyond about 2.3 s makes a second's worth of updates late.
+
+## What was removed
+
+| Cause | Change |
+| --- | --- |
+| A heartbeat or an acknowledgement ignores the pacer, and carried a repair of up to 1,168 bytes. That kept the pacer closed: in `PreviewTest`, repairs had half of the link for 12 s while the picture waited. | A large repair needs an idle pacer. A backup counts the other senders before it protects its messages. |
+| Grants, announcements, votes and the answers to a restarted radio repeat the same incarnations. | From cluster version 8 they are compressed against the session's earlier ones, to 40 to 50%. `Deflater` was not taken, because its output can differ between machines, and with it every simulation. |
+| A radio's home shards returned 11 s after the radio, at the end of its catch-up. The copy and the requests that had waited for it took 5 s of the link. | They return once the radio announces no lag, or after 60 s. |
+| Beside a copy from another post, the relay had a seventeenth of the link, so watched tracks waited for 2 to 3 s. | It keeps a quarter, as it does beside a copy of its own. |
+| Two senders overlapped, and a radio then took 225 kbit/s for its rate. It stayed near 200 for 5 s. | 85% of a radio's configured rate counts as that rate, whatever the loss. |
+| After a change of relay, the old one's last interval gave it half of the link again. | That interval no longer counts. |
+
+**Not built.** When a home shard returns, the relay sends the radio's own waiting reports back to it, at the size of first reports: 14 to 18 kB. The relay could answer that
+the radio should try again, but today its answer is final. Such bursts are now only compressed. Results could shrink from 9 to about 5 bytes, which is 1% of the link.

@@ -49,6 +49,16 @@ public final class Membership implements ClusterView {
         new PlacementPlanner(clock, settings, links, localPost, this, announcements, shardRates);
     massTakeover = new MassTakeover(this, settings.getShardCount());
     clusterClock = new ClusterClock(clock, links, localPost, settings);
+    messenger.setCompressedPeers(this::takesCompression);
+  }
+
+  /** A post that returns with an earlier build must still be able to read the roster. */
+  private boolean takesCompression(int peerId) {
+    Announcement announcement = getAnnouncement(peerId);
+    return getRoster().clusterVersion() >= ClusterVersions.V8
+        && announcement != null
+        && announcement.newestClusterVersion() >= ClusterVersions.V8
+        && hasRadioEnd(peerId);
   }
 
   /** Publishes {@code own} and recomputes the view. */
@@ -221,6 +231,17 @@ public final class Membership implements ClusterView {
   /** Returns whether {@code postId} has been eligible for a time that doubles with each flap. */
   public boolean isStable(int postId) {
     return isEligible(postId) && stability.isStable(postId, clock.getMonotonicMillis());
+  }
+
+  /**
+   * Returns whether the radio {@code postId} is still behind after its return. A copy could not
+   * build on its replica, and would take seconds of the link from its picture.
+   */
+  public boolean isRadioCatchingUp(int postId) {
+    return isRadio(postId)
+        && isBehind(postId)
+        && !isRadio(getLocalPostId())
+        && stability.hasJustReturned(postId, clock.getMonotonicMillis());
   }
 
   @Override

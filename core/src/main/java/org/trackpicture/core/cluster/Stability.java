@@ -2,6 +2,7 @@ package org.trackpicture.core.cluster;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.trackpicture.core.host.TimeBase;
 
 /** Decides when a post has been eligible long enough to receive a planned role. */
 final class Stability {
@@ -38,6 +39,13 @@ final class Stability {
     }
     history.eligible = eligible;
     history.changedAtMillis = nowMillis;
+  }
+
+  /** A post that is behind for longer is overloaded. */
+  boolean hasJustReturned(int postId, long nowMillis) {
+    History history = histories.get(postId);
+    return history != null
+        && nowMillis - history.changedAtMillis < TimeBase.CONVERGENCE_BOUND_MILLIS;
   }
 
   boolean isStable(int postId, long nowMillis) {

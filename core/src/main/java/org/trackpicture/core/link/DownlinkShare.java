@@ -38,7 +38,9 @@ final class DownlinkShare {
     return (int) shareKbps;
   }
 
-  /** {@code isRelay} says whether this post is a radio, and takes its picture from this fast peer. */
+  /**
+   * {@code isRelay} says whether this post is a radio, and takes its picture from this fast peer.
+   */
   void setBacklogPriority(Channel priority, boolean isRelay) {
     weight =
         switch (priority) {

@@ -353,7 +353,11 @@ final class PeerLink {
     if (!datagram.flags().withdrawsConfirmation() && !mayBeStale) {
       peer.lastConfirmedMillis = nowMillis - peer.path.getNewestQueueDelayMillis();
     }
-    peer.share.setBacklogPriority(datagram.flags().backlogPriority(), peer.getAccessLink().isSlow() && !peer.isSlow() && peer.detector.hasInterest(Links.Interest.PICTURE));
+    peer.share.setBacklogPriority(
+        datagram.flags().backlogPriority(),
+        peer.getAccessLink().isSlow()
+            && !peer.isSlow()
+            && peer.detector.hasInterest(Links.Interest.PICTURE));
     if (acknowledgement != null && !mayBeStale) {
       long echoedMillis = peer.path.applyFeedback(acknowledgement.feedback(), nowMillis);
       if (echoedMillis != 0) {

@@ -285,7 +285,8 @@ final class RateEstimator {
     if ((!isSevere || configuredKbps < AccessLink.SLOW_KBPS) && isConfiguredRate(meanKbps)) {
       bottleneckKbps = Math.max(bottleneckKbps, meanKbps);
     }
-    isDrainingFastLink = getMeasuredKbps() >= AccessLink.SLOW_KBPS && isConfiguredRate(bottleneckKbps);
+    isDrainingFastLink =
+        getMeasuredKbps() >= AccessLink.SLOW_KBPS && isConfiguredRate(bottleneckKbps);
     millisSinceCongestion = 0;
     rateKbps = Math.min(configuredKbps, bottleneckKbps * DRAIN_FRACTION);
   }
@@ -293,7 +294,8 @@ final class RateEstimator {
   /** A radio delivers so few datagrams that two losses in a second take a tenth of its rate. */
   private boolean isConfiguredRate(double deliveredKbps) {
     return deliveredKbps
-        >= (configuredKbps < AccessLink.SLOW_KBPS ? DRAIN_FRACTION : UNDERUSE_FRACTION) * configuredKbps;
+        >= (configuredKbps < AccessLink.SLOW_KBPS ? DRAIN_FRACTION : UNDERUSE_FRACTION)
+            * configuredKbps;
   }
 
   private double getFloorKbps(boolean overflows) {

@@ -45,7 +45,10 @@ public enum MessageType {
   HISTORY_STATEMENT(Channel.CONTROL),
   REVOCATION(Channel.CONTROL),
   FEDERATE_STATUS(Channel.REQUEST),
-  FORWARD_DECISIONS_ANSWER(Channel.CONTROL);
+  FORWARD_DECISIONS_ANSWER(Channel.CONTROL),
+
+  /** A whole link message of any channel; see {@link SessionCompression}. */
+  COMPRESSED(Channel.CONTROL);
 
   static final ClassValue<MessageType> BY_CLASS =
       new ClassValue<>() {

@@ -29,6 +29,7 @@ public final class Messenger {
     private final int peerId;
     private final Channel channel;
     private ByteWriter buffer = new ByteWriter();
+    private boolean isRepetitive;
 
     private Outbox(int peerId, Channel channel) {
       this.peerId = peerId;
@@ -47,6 +48,8 @@ public final class Messenger {
   private final Map<Integer, Outbox> outboxes = new HashMap<>();
   private final List<Outbox> nonEmptyOutboxes = new ArrayList<>();
   private final List<IntConsumer> sessionResetHandlers = new ArrayList<>();
+  private final Map<Integer, SessionCompression> compressionsByPeer = new HashMap<>();
+  private IntPredicate takesCompression = peerId -> false;
   private ByteWriter localBuffer = new ByteWriter();
 
   public Messenger(int localPostId, IntPredicate isMember, Links links, Counters counters) {
@@ -54,6 +57,17 @@ public final class Messenger {
     this.isMember = isMember;
     this.links = links;
     this.counters = counters;
+    handlers.put(
+        MessageType.COMPRESSED,
+        (senderId, reader) -> {
+          throw new MalformedDataException(
+              "post " + senderId + " sent a nested COMPRESSED message");
+        });
+  }
+
+  /** Sets the peers that can read compressed messages, and whose path is slow enough to gain. */
+  public void setCompressedPeers(IntPredicate takesCompression) {
+    this.takesCompression = takesCompression;
   }
 
   /** Registers the handler of a message with tagged fields. */
@@ -102,26 +116,28 @@ public final class Messenger {
   }
 
   private void queueMessage(int receiverId, Message message, Channel channel) {
-    ByteWriter buffer = localBuffer;
-    if (receiverId != localPostId) {
-      Outbox outbox =
-          outboxes.computeIfAbsent(
-              receiverId * CHANNEL_COUNT + channel.ordinal(),
-              unused -> new Outbox(receiverId, channel));
-      if (outbox.buffer.getLength() == 0) {
-        nonEmptyOutboxes.add(outbox);
-      } else if (outbox.buffer.getLength() >= Network.MAX_DATAGRAM_BYTES) {
-        // The receiver gets a link message only as a whole, which would delay the start of a burst.
-        sendOutbox(outbox);
-      }
-      buffer = outbox.buffer;
+    if (receiverId == localPostId) {
+      message.writeTo(localBuffer.writeEnum(message.getType()));
+      return;
     }
-    message.writeTo(buffer.writeEnum(message.getType()));
+    Outbox outbox =
+        outboxes.computeIfAbsent(
+            receiverId * CHANNEL_COUNT + channel.ordinal(),
+            unused -> new Outbox(receiverId, channel));
+    if (outbox.buffer.getLength() == 0) {
+      nonEmptyOutboxes.add(outbox);
+    } else if (outbox.buffer.getLength() >= Network.MAX_DATAGRAM_BYTES) {
+      // The receiver gets a link message only as a whole, which would delay the start of a burst.
+      sendOutbox(outbox);
+    }
+    message.writeTo(outbox.buffer.writeEnum(message.getType()));
+    outbox.isRepetitive |=
+        SessionCompression.isRepetitive(message.getType(), outbox.buffer.getLength());
   }
 
   public void dispatchMessages(int senderId, byte[] messages) {
-    ByteReader reader = new ByteReader(messages);
     try {
+      ByteReader reader = new ByteReader(getCompression(senderId).expandMessages(messages));
       while (reader.hasRemaining()) {
         if (reader.peekByte() < TYPES.length) {
           Objects.requireNonNull(handlers.get(reader.readEnum(TYPES)))
@@ -153,6 +169,7 @@ public final class Messenger {
         .filter(outbox -> outbox.peerId == peerId)
         .forEach(outbox -> outbox.buffer = new ByteWriter());
     nonEmptyOutboxes.removeIf(outbox -> outbox.peerId == peerId);
+    compressionsByPeer.remove(peerId);
     sessionResetHandlers.forEach(handler -> handler.accept(peerId));
   }
 
@@ -162,7 +179,18 @@ public final class Messenger {
   }
 
   private void sendOutbox(Outbox outbox) {
-    links.sendMessage(outbox.peerId, outbox.channel, outbox.buffer.toByteArray());
+    byte[] messages = outbox.buffer.toByteArray();
+    links.sendMessage(
+        outbox.peerId,
+        outbox.channel,
+        outbox.isRepetitive && takesCompression.test(outbox.peerId)
+            ? getCompression(outbox.peerId).compressMessages(outbox.channel, messages)
+            : messages);
     outbox.buffer = new ByteWriter();
+    outbox.isRepetitive = false;
+  }
+
+  private SessionCompression getCompression(int peerId) {
+    return compressionsByPeer.computeIfAbsent(peerId, unused -> new SessionCompression());
   }
 }

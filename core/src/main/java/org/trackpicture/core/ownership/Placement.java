@@ -112,7 +112,7 @@ final class Placement {
             && ownerId != NO_POST
             && (membership.isDraining(localId)
                 ? membership.isEligible(ownerId)
-                : isDue && membership.isStable(ownerId));
+                : isDue && membership.isStable(ownerId) && !membership.isRadioCatchingUp(ownerId));
     if (!movesOwner) {
       boolean isUrgent =
           grant.standbys().stream().anyMatch(standby -> membership.isDraining(standby.postId()))

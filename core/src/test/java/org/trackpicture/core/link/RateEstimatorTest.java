@@ -62,7 +62,8 @@ class RateEstimatorTest {
   void radioWhoseSendersOverlappedHasItsRateAgainOnceTheQueueHasDrained() {
     RateEstimator radio = new RateEstimator(256, new Counters().getCounter("congestion_events"));
     for (int delayMillis : new int[] {100, 180, 260, 340, 420}) {
-      radio.updateEstimate(List.of(new QueueDelayMeter.Interval(delayMillis, 225, 0.05)), 400, true);
+      radio.updateEstimate(
+          List.of(new QueueDelayMeter.Interval(delayMillis, 225, 0.05)), 400, true);
     }
     assertThat(radio.getRateKbps()).isLessThan(225);
 
