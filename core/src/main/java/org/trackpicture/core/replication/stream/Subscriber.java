@@ -170,13 +170,6 @@ final class Subscriber {
   }
 
   void runDueTasks(boolean subscribes, long nowMillis) {
-    if (retained != null && (!subscribes || retained.checkExpiry(nowMillis))) {
-      retained = null;
-    } else if (retained != null && retained.hasSourceReturned()) {
-      restoreRetainedStream(retained);
-    } else if (retained != null) {
-      retained.requester.runDueTasks(retained.requester.getNamedIds(), false);
-    }
     relaySelector.runDueTasks(nowMillis);
     sourceSelector.runDueTasks(nowMillis);
     discardSessionOfLostRelay();
@@ -193,6 +186,7 @@ final class Subscriber {
     boolean hasSources =
         subscribes && (nowMillis >= rateSettledMillis || relaySelector.getRelayId() != NONE);
     followRelayChange();
+    followRetainedStream(subscribes, nowMillis);
     BitSet usedIds = new BitSet();
     for (int shard = 0; shard < sourceIds.length; shard++) {
       sourceIds[shard] = hasSources ? selectSource(shard, nowMillis) : NONE;
@@ -224,6 +218,17 @@ final class Subscriber {
     } else if (!view.isReachable(silentRelayId)) {
       links.resetSession(silentRelayId);
       silentRelayId = NONE;
+    }
+  }
+
+  private void followRetainedStream(boolean subscribes, long nowMillis) {
+    RetainedStream stream = retained;
+    if (stream == null || !subscribes || stream.checkExpiry(nowMillis)) {
+      retained = null;
+    } else if (stream.hasSourceReturned()) {
+      restoreRetainedStream(stream);
+    } else {
+      stream.requester.runDueTasks(stream.requester.getNamedIds(), false);
     }
   }
 
