@@ -8,7 +8,7 @@ import org.trackpicture.core.link.Links;
 /** Sends a new backup the state of a stream's codec, in the background. */
 final class MirrorDonation {
   /** The state of a brigade's stream is about 6 MB, and takes this fraction of the slower link. */
-  private static final double LINK_FRACTION = 0.3;
+  private static final double LINK_FRACTION = 0.6;
 
   final int backupId;
   final MirrorMessage.Start start;

@@ -51,7 +51,7 @@ final class Publisher {
       List<byte[]> lastRecords,
       TrackEncoder encoder) {
     var started = new HandshakeMessage.Started(epoch, history.getEnd(), lastRecords);
-    links.sendMessage(peerId, started);
+    links.sendUrgentMessage(peerId, started);
     RecordSender records = new RecordSender(context, links, view, peerId, epoch, history);
     OutboundStream stream = new OutboundStream(context, links, view, records, encoder);
     streams.add(stream);

@@ -20,6 +20,9 @@ final class RecordSender {
   /** A backup of the previous epoch attaches within this time, and can then be the donor. */
   private static final long DONOR_WAIT_MILLIS = 2_000;
 
+  /** Without such a donor, the first backup has the relay's uplink to itself for this long. */
+  private static final long SECOND_BACKUP_WAIT_MILLIS = 12_000;
+
   final int peerId;
   final long epoch;
   final RecordHistory history;
@@ -28,7 +31,7 @@ final class RecordSender {
   private final Links links;
   private final ClusterView view;
   private final long startCount;
-  private final long donorWaitEndMillis;
+  private final long startMillis;
   private final List<MirrorSender> mirrors = new ArrayList<>();
 
   /** The backups that can have received records since the position of their next answer. */
@@ -50,8 +53,7 @@ final class RecordSender {
     this.epoch = epoch;
     this.history = history;
     startCount = history.getEnd().recordCount();
-    donorWaitEndMillis =
-        context.clock().getMonotonicMillis() + (startCount > 0 ? DONOR_WAIT_MILLIS : 0);
+    startMillis = context.clock().getMonotonicMillis();
   }
 
   void sendRecord(byte[] record, Frame.@Nullable Cursor cursor) {
@@ -122,11 +124,16 @@ final class RecordSender {
 
   /** The relay usually has the busiest uplink. */
   private int selectDonor(MirrorSender invited, long nowMillis) {
+    boolean isSecond = invited.backupId != firstBackupId && findMirror(firstBackupId) != null;
+    boolean isWaiting =
+        startCount > 0
+            && invited.donorId != view.getLocalPostId()
+            && nowMillis - startMillis < (isSecond ? SECOND_BACKUP_WAIT_MILLIS : DONOR_WAIT_MILLIS);
     return mirrors.stream()
         .filter(other -> other.isCurrent() && invited.donorId != view.getLocalPostId())
         .map(other -> other.backupId)
         .filter(backupId -> !links.isSuspected(backupId))
         .findFirst()
-        .orElse(nowMillis < donorWaitEndMillis ? SourceSelector.NONE : view.getLocalPostId());
+        .orElse(isWaiting ? SourceSelector.NONE : view.getLocalPostId());
   }
 }
