@@ -10,6 +10,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.link.PathQuality;
 import org.trackpicture.core.messaging.Messenger;
@@ -104,12 +105,25 @@ final class Router {
       if (isAlive(relay)) {
         return new Route(relay, true, false);
       }
+      if (awaitsNextRelay(relayId)) {
+        return null;
+      }
     }
     return grant != null
             && isAlive(grant.owner())
             && (bypassesRelay || !view.requiresRelayTo(grant.owner().postId()))
         ? new Route(grant.owner(), false, grant.reason() != Grant.Reason.HANDOFF)
         : null;
+  }
+
+  /**
+   * A radio replaces a lost relay before its shards save again. Each post would meanwhile repeat
+   * its requests in a session of its own, and so take a second of the radio's link.
+   */
+  private boolean awaitsNextRelay(int lostRelayId) {
+    return !view.isRadio(localPost.getPostId())
+        && clock.getMonotonicMillis() - links.getLastHeardMillis(lostRelayId)
+            < TimeBase.VOTE_BOUND_MILLIS;
   }
 
   /**
@@ -141,13 +155,21 @@ final class Router {
     if (relayId < 0 || relayId == localId || !isAlive(grant.owner())) {
       return -1;
     }
-    int delayMillis = view.getLinkDelayMillis(relayId);
-    // A request and its result each cross the link of the relay twice.
-    boolean isNear =
-        relayId == grant.standby().postId()
-            && delayMillis >= 0
-            && 4L * delayMillis < MIN_DETOUR_ROUND_TRIP_MILLIS;
-    return isNear || view.isBehind(grant.owner().postId()) ? relayId : -1;
+    // A distant relay beside a near standby is temporary, and its radio has no capacity to spare.
+    return isNear(relayId)
+            || isNear(grant.standby().postId())
+            || !isAlive(grant.standby())
+            || view.isBehind(grant.owner().postId())
+        ? relayId
+        : -1;
+  }
+
+  /** A request and its result each cross the link of a relay twice. */
+  private boolean isNear(int postId) {
+    int delayMillis = view.getLinkDelayMillis(postId);
+    return !view.isRadio(postId)
+        && delayMillis >= 0
+        && 4L * delayMillis < MIN_DETOUR_ROUND_TRIP_MILLIS;
   }
 
   /** A lost direct copy turns a refusal into an unknown result, and refusals tend to repeat. */

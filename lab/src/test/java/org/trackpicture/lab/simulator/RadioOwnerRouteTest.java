@@ -5,6 +5,7 @@ import static org.trackpicture.lab.simulator.LinkClass.RADIO;
 import static org.trackpicture.lab.simulator.LinkClass.SATELLITE;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -98,6 +99,34 @@ class RadioOwnerRouteTest {
     assertThat(submissions).map(pair::awaitResult).hasOnlyElementsOfType(Result.Saved.class);
     // The sender's relay can be the owner's second standby, which sends two datagrams a second.
     assertThat(datagramCount[0]).isLessThan(REPORT_COUNT / 2);
+  }
+
+  @Test
+  void reportsWaitForTheSuccessorOfALostRelay() {
+    List<LinkClass> links = new ArrayList<>(Collections.nCopies(7, LINE_OF_SIGHT));
+    links.add(RADIO);
+    ScriptedCluster near = new ScriptedCluster(links, ClusterLayout.DEFAULT_EXPIRY_MILLIS, 1);
+    near.runForMillis(30_000);
+    Machine owner = near.cluster.getMachine(7);
+    int[] datagramCounts = new int[links.size()];
+    near.addCut(
+        (senderId, receiverId) -> {
+          datagramCounts[senderId] += receiverId == owner.postId ? 1 : 0;
+          return false;
+        });
+    near.getRelay(owner).crashProcess();
+    List<Submission> submissions = new ArrayList<>();
+    for (int index = 0; index < REPORT_COUNT; index++) {
+      Machine sender = near.cluster.getMachine(index % owner.postId);
+      if (sender.isRunning()) {
+        submissions.add(near.workload.submitReport(sender, owner + "/" + index));
+      }
+      near.runForMillis(REPORT_INTERVAL_MILLIS / 5);
+    }
+
+    assertThat(submissions).map(near::awaitResult).hasOnlyElementsOfType(Result.Saved.class);
+    // The others are the lost relay, the backups, and the hubs and standbys of the radio.
+    assertThat(IntStream.of(datagramCounts).limit(owner.postId).boxed()).contains(0);
   }
 
   @Test
