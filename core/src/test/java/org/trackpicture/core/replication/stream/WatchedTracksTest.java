@@ -143,12 +143,15 @@ class WatchedTracksTest {
   void tracksThatLeftFilterDuringRelayChangeDoNotWaitForBacklog(int lostPostCount) {
     radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
     showTracksInArea();
+    // The backups report their mirrors within this time.
+    cluster.runFor(1_000);
 
     stopRelays(lostPostCount);
     saveOtherTracks();
     cluster.saveReports("watched", 20);
     cluster.runFor(5_000);
 
+    assertThat(radio.getCount("picture_streams_resumed")).isEqualTo(lostPostCount < 3 ? 1 : 0);
     assertThat(radio.shownById.size()).isLessThan(30_000);
     assertThat(getShownTracksInArea()).isEmpty();
     assertThat(radio.getCount(LISTED_COUNTER)).isLessThanOrEqualTo(lostPostCount < 3 ? 0 : 20);
