@@ -5,9 +5,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Conflict;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -23,6 +26,7 @@ final class MergesConverge implements Invariant {
   private final SimulatedCluster cluster;
   private final List<List<String>> idsByObject;
   private final List<Submission> submissions = new ArrayList<>();
+  private long convergingSinceMillis;
 
   MergesConverge(SimulatedCluster cluster, List<List<String>> idsByObject) {
     this.cluster = cluster;
@@ -44,6 +48,7 @@ final class MergesConverge implements Invariant {
   }
 
   void requireConvergence(List<Machine> machines) {
+    convergingSinceMillis = cluster.scheduler.getTrueWallMillis();
     // The last decisions get their results first.
     cluster.scheduler.runForMillis(5_000);
     if (!cluster.scheduler.runUntil(
@@ -93,11 +98,32 @@ final class MergesConverge implements Invariant {
   }
 
   /** Each id is reported with itself as its label. */
-  private static List<String> getLabels(TrackState track) {
+  private List<String> getLabels(TrackState track) {
     List<String> labels = new ArrayList<>(List.of(track.attributes().label()));
     for (Conflict conflict : track.attributes().getShownConflicts())
       labels.add(Objects.requireNonNullElse(conflict.description().label(), ""));
+    listLapsedLabels(track).forEach(labels::add);
     return labels.stream().sorted().toList();
+  }
+
+  /** With a short expiry time, a label lapses between two reports of a sensor that still arrive. */
+  private Stream<String> listLapsedLabels(TrackState track) {
+    TrackFacts facts = TrackFacts.deriveFacts(track, cluster.settings);
+    long lapsedBeforeMillis =
+        facts.getLastActiveMillis() - cluster.settings.getSupportTimeoutMillis();
+    return facts.sources().stream()
+        .flatMap(
+            source ->
+                source.claims().stream()
+                    .filter(claim -> claim.field() == Field.LABEL)
+                    .filter(
+                        claim -> {
+                          long activeMillis =
+                              Math.max(claim.statedAtMillis(), source.lastReportAtMillis());
+                          return convergingSinceMillis < activeMillis
+                              && activeMillis < lapsedBeforeMillis;
+                        }))
+        .map(claim -> (String) claim.value());
   }
 
   private boolean isSaved(Submission submission) {
