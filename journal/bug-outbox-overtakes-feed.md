@@ -8,8 +8,9 @@
 and its source lost its seniority. The test ran the retries first, unless the outbox's real timer fired in between. The first guess was the
 new order of urgent retries, but the earlier code failed in the same way once the test ran the outbox first.
 
-**Fix.** Before each attempt, the outbox has the retry queue submit the requests of its tracks, with the urgent client's share.
+**Fix.** At first the outbox had the retry queue submit its tracks' requests before each attempt. That caused
+[the opposite case](bug-feed-overtakes-outbox.md), and both now have one order.
 
-**Test.** `OutageEquivalenceTest`, whose server now always runs the outbox first.
+**Test.** `OutboxApiTest.feedRequestsAndEntriesReachTheOwnerInTheirOrder`.
 
-**Cost.** A track with a waiting entry has its feed's requests retried twice as often. A report that is refused for overload can still arrive later.
+**Cost.** A track with a waiting entry has its feed's requests retried twice as often.

@@ -3,6 +3,7 @@ package org.trackpicture.core.merge;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.trackpicture.core.facts.TrackView;
@@ -11,18 +12,19 @@ import org.trackpicture.core.track.TrackState;
 
 /**
  * Remembers since when a post shows each saved alert. Every attempt of an operator's drop thus
- * lists what was shown when it was decided, and nothing that has arrived since.
+ * lists what was shown when it was decided, and nothing that has arrived since. One thread writes,
+ * and any can read.
  */
-final class ShownAlerts {
+public final class ShownAlerts {
   private final LongSupplier clusterTimeMillis;
-  private final Map<String, Map<ShownAlert, Long>> shownMillisByTrack = new HashMap<>();
+  private final Map<String, Map<ShownAlert, Long>> shownMillisByTrack = new ConcurrentHashMap<>();
 
-  ShownAlerts(LongSupplier clusterTimeMillis) {
+  public ShownAlerts(LongSupplier clusterTimeMillis) {
     this.clusterTimeMillis = clusterTimeMillis;
   }
 
   /** An alias keeps its entry, because a drop from before its merge can still arrive. */
-  void onTrack(TrackState state) {
+  public void onTrack(TrackState state) {
     if (state.attributes().findPrimaryId() != null) {
       return;
     }
@@ -40,14 +42,14 @@ final class ShownAlerts {
   }
 
   /** Returns the alerts of {@code trackId} that were already shown at {@code timeMillis}. */
-  List<ShownAlert> findAlerts(String trackId, long timeMillis) {
+  public List<ShownAlert> findAlerts(String trackId, long timeMillis) {
     return shownMillisByTrack.getOrDefault(trackId, Map.of()).entrySet().stream()
         .filter(entry -> entry.getValue() <= timeMillis)
         .map(Map.Entry::getKey)
         .toList();
   }
 
-  void removeTracks(Predicate<String> idFilter) {
+  public void removeTracks(Predicate<String> idFilter) {
     shownMillisByTrack.keySet().removeIf(idFilter);
   }
 }

@@ -100,9 +100,9 @@ final class SimulatedServer implements PostHandle, PostListener {
     fanOut.awaitCycle().join();
     readStatus();
     fanOut.awaitCycle().join();
-    // The outbox's own timer can also run first, so this is the only repeatable order.
-    outbox.submitEntries();
+    // The outbox's own timer can also run first, which must not change any track's order.
     retries.retryRequests(Runnable::run);
+    outbox.submitEntries();
     SimulatedProcess process = machine.getProcess();
     while (!inputs.isEmpty()) {
       Consumer<Post> input = inputs.remove();

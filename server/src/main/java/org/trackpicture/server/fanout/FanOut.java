@@ -100,6 +100,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private boolean subscriptionsChanged;
   private int nextBacklogIndex;
   private long stepCount;
+  private long cycleClusterMillis;
 
   public FanOut(ClusterSettings settings) {
     this(settings, MAX_CONTACT_COUNT);
@@ -112,6 +113,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
             settings,
             contactCapacity,
             Runtime.getRuntime().maxMemory() / CONTACT_HEAP_DIVISOR,
+            markedTracks,
             this::findSavedState);
   }
 
@@ -158,7 +160,16 @@ public final class FanOut implements PictureListener, AutoCloseable {
     tracks.forEach(track -> picture.applyState(track, 0));
     storedPicture = picture;
     withheldPicture = picture;
-    submitTask(localContacts::markAllChanged);
+    submitTask(this::onWithheldPictureChanged);
+  }
+
+  private void onWithheldPictureChanged() {
+    markedTracks.replaceStoredTracks(
+        withheldPicture.getLiveTracks().stream()
+            .filter(track -> livePicture.findState(track.id()) == null)
+            .toList(),
+        cycleClusterMillis);
+    localContacts.markAllChanged();
   }
 
   /**
@@ -291,6 +302,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
       beforeCycle.run();
       long nowNanos = System.nanoTime();
       EncodingContext context = createContext(post.getStatus(), post.getClusterTimeMillis());
+      cycleClusterMillis = context.nowMillis();
       // A status must follow the steps that it covers.
       boolean isStatusDue = nowNanos - nextStatusNanos >= 0;
       if (nowNanos - nextCycleNanos >= 0 || isStatusDue || !tasks.isEmpty()) {
@@ -362,7 +374,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
           livePicture.addEarlierState(step.slot(), stored, track, nowNanos);
         }
         batch.addStep(step, livePicture.getCategories(step.slot()));
-        markedTracks.applyStep(step);
+        markedTracks.applyStep(step, context.nowMillis());
         localContacts.onSavedTrack(track, step.previous() == null ? stored : step.previous());
       }
     }
@@ -464,7 +476,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
         && context.status().picture().shards().stream().noneMatch(PictureStatus.Shard::withheld)) {
       withheldPicture = storedPicture;
       subscriptions.forEach(subscription -> subscription.setStoredPicture(null));
-      localContacts.markAllChanged();
+      onWithheldPictureChanged();
     }
     localContacts.checkTimes(context);
     localContacts

@@ -55,6 +55,7 @@ public final class LocalContacts {
 
   private final ClusterSettings settings;
   private final Function<String, @Nullable TrackState> savedStateFinder;
+  private final MarkedTracks markedTracks;
   private final ContactInputs inputs;
   private final UnsavedTable table;
   private final ContactSharing sharing;
@@ -73,8 +74,10 @@ public final class LocalContacts {
       ClusterSettings settings,
       int maxCount,
       long capacityBytes,
+      MarkedTracks markedTracks,
       Function<String, @Nullable TrackState> savedStateFinder) {
     this.settings = settings;
+    this.markedTracks = markedTracks;
     this.savedStateFinder = savedStateFinder;
     inputs = new ContactInputs(capacityBytes / INPUT_CAPACITY_DIVISOR);
     table = new UnsavedTable(maxCount, capacityBytes);
@@ -196,6 +199,19 @@ public final class LocalContacts {
       return withdrawal.withShownAlerts(alerts);
     }
     return request;
+  }
+
+  /**
+   * Adds to an operator's withdrawal the saved alerts that were shown when it was decided. Each
+   * attempt adds them too, but not after a restart.
+   */
+  public Request addSavedAlerts(Request request) {
+    if (!(request instanceof Request.Withdrawal withdrawal) || withdrawal.shownAlerts() == null) {
+      return request;
+    }
+    List<ShownAlert> alerts = new ArrayList<>(withdrawal.shownAlerts());
+    alerts.addAll(markedTracks.findShownAlerts(request.trackId(), withdrawal.getDecidedAtMillis()));
+    return withdrawal.withShownAlerts(alerts);
   }
 
   public boolean hasUnsavedFacts() {

@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.merge.ShownAlerts;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Markings;
+import org.trackpicture.core.track.ShownAlert;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -17,9 +19,37 @@ public final class MarkedTracks {
   /** A merged track is also held under the ids of its aliases. */
   private final Map<String, TrackState> tracksById = new ConcurrentHashMap<>();
 
+  /** The tracks of the stored picture that the live one still lacks. */
+  private final Map<String, TrackState> storedTracksById = new ConcurrentHashMap<>();
+
+  private final ShownAlerts shownAlerts = new ShownAlerts(() -> this.changedAtMillis);
+  private long changedAtMillis;
+
   /** Returns null for a track that has neither mark. */
   public @Nullable TrackState findTrack(String trackId) {
-    return tracksById.get(trackId);
+    // A track enters tracksById before it leaves storedTracksById.
+    TrackState stored = storedTracksById.get(trackId);
+    TrackState live = tracksById.get(trackId);
+    return live != null ? live : stored;
+  }
+
+  /** Returns the track's alerts that were already shown at {@code timeMillis}. */
+  List<ShownAlert> findShownAlerts(String trackId, long timeMillis) {
+    TrackState track = findTrack(trackId);
+    return track == null ? List.of() : shownAlerts.findAlerts(track.id(), timeMillis);
+  }
+
+  /** {@code tracks} are those of the stored picture that the live one lacks. */
+  void replaceStoredTracks(List<TrackState> tracks, long nowMillis) {
+    changedAtMillis = nowMillis;
+    storedTracksById.clear();
+    shownAlerts.removeTracks(trackId -> !tracksById.containsKey(trackId));
+    for (TrackState track : tracks) {
+      if (isMarked(track)) {
+        shownAlerts.onTrack(track);
+        listIds(track).forEach(trackId -> storedTracksById.put(trackId, track));
+      }
+    }
   }
 
   /** Returns {@link Attributes#NONE} for a track that has neither mark. */
@@ -29,7 +59,7 @@ public final class MarkedTracks {
   }
 
   @SuppressWarnings("ReferenceEquality") // Most versions share the attributes of their predecessor.
-  void applyStep(Step step) {
+  void applyStep(Step step, long nowMillis) {
     TrackState track = step.track();
     TrackState previous = step.previous();
     Attributes attributes = track.attributes();
@@ -45,8 +75,18 @@ public final class MarkedTracks {
                   tracksById.computeIfPresent(
                       trackId, (unused, held) -> isReplaced(held, trackId, track) ? null : held));
     }
+    changedAtMillis = nowMillis;
+    if (attributes.findPrimaryId() == null) {
+      shownAlerts.onTrack(track);
+    } else if (previous != null && isMarked(previous)) {
+      shownAlerts.removeTracks(track.id()::equals);
+    }
     if (isMarked(track)) {
       listIds(track).forEach(trackId -> tracksById.put(trackId, track));
+    }
+    TrackState stored = storedTracksById.remove(track.id());
+    if (stored != null && stored.id().equals(track.id())) {
+      listIds(stored).forEach(storedTracksById::remove);
     }
   }
 

@@ -103,6 +103,7 @@ public final class Outbox implements AutoCloseable {
     file = new OutboxFile(path);
     file.readEntries().forEach(this::publishEntries);
     entriesById.values().forEach(track -> showEntries(track.getPendingEntries()));
+    publishWaitingEntries();
     timer = new PeriodicTask("outbox-timer", ATTEMPT_INTERVAL_MILLIS, this::submitEntries);
   }
 
@@ -146,7 +147,8 @@ public final class Outbox implements AutoCloseable {
                     >= MAX_ENTRY_COUNT) {
               return Optional.empty();
             }
-            storeEntries(held == null ? new TrackEntries(List.of(entry)) : held.addEntry(entry));
+            OutboxEntry added = entry.withSequenceNumber(retries.acceptEntry(trackId));
+            storeEntries(held == null ? new TrackEntries(List.of(added)) : held.addEntry(added));
             showEntries(List.of(entry));
           }
           return findEntry(trackId);
@@ -235,6 +237,7 @@ public final class Outbox implements AutoCloseable {
     for (TrackEntries track : List.copyOf(entriesById.values())) {
       updateEntries(track, track.mapEntries(this::checkEntry));
     }
+    publishWaitingEntries();
     PostStatus status = post.getStatus();
     List<OutboxEntry> entries =
         getEntries().stream()
@@ -246,14 +249,29 @@ public final class Outbox implements AutoCloseable {
     isFileOutdated |= !entries.isEmpty();
     writeChanges();
     if (!entries.isEmpty()) {
-      // An owner takes an entry after later reports, but no report after a later entry.
-      retries.flushTracks(entries.stream().map(OutboxEntry::trackId).distinct().toList());
+      List<PendingRequest> requests =
+          entries.stream()
+              .map(
+                  entry ->
+                      new PendingRequest(
+                          entry.sequenceNumber(),
+                          CLIENT_ID,
+                          createAttempt(entry),
+                          PendingRequest.Listener.NONE))
+              .toList();
       attempt =
-          Attempts.submitRequests(
-                  post, CLIENT_ID, entries.stream().map(this::createAttempt).toList())
+          retries
+              .submitEntries(CLIENT_ID, requests)
               .thenAcceptAsync(
                   results -> TaskErrors.runTask(() -> applyResults(entries, results)), executor);
     }
+  }
+
+  private void publishWaitingEntries() {
+    retries.replaceEntries(
+        entriesById.values().stream()
+            .flatMap(track -> track.getPendingEntries().stream())
+            .toList());
   }
 
   /**

@@ -18,6 +18,7 @@ import org.trackpicture.server.report.InvalidReportException;
  * @param values the members of the request's body, with {@code observed_at} in Unix milliseconds
  * @param acceptedAt null if the post knew cluster time
  * @param hasStatedTime whether {@code decidedAtMillis} is the client's
+ * @param sequenceNumber orders it among the requests of the {@link RetryQueue}
  */
 public record OutboxEntry(
     String trackId,
@@ -28,7 +29,8 @@ public record OutboxEntry(
     ObjectNode values,
     Outcome outcome,
     @Nullable ProvisionalTime acceptedAt,
-    boolean hasStatedTime) {
+    boolean hasStatedTime,
+    long sequenceNumber) {
   /** The lower-case names are public. */
   public enum Status {
     /** Every attempt so far was refused, for a transient reason. */
@@ -58,6 +60,30 @@ public record OutboxEntry(
     }
   }
 
+  /** Creates an entry for {@link Outbox#addEntry}, which assigns the sequence number. */
+  public OutboxEntry(
+      String trackId,
+      Credential operator,
+      String remoteAddress,
+      long operationId,
+      long decidedAtMillis,
+      ObjectNode values,
+      Outcome outcome,
+      @Nullable ProvisionalTime acceptedAt,
+      boolean hasStatedTime) {
+    this(
+        trackId,
+        operator,
+        remoteAddress,
+        operationId,
+        decidedAtMillis,
+        values,
+        outcome,
+        acceptedAt,
+        hasStatedTime,
+        0);
+  }
+
   public Status status() {
     return outcome.status();
   }
@@ -72,7 +98,22 @@ public record OutboxEntry(
         values,
         newOutcome,
         acceptedAt,
-        hasStatedTime);
+        hasStatedTime,
+        sequenceNumber);
+  }
+
+  OutboxEntry withSequenceNumber(long newSequenceNumber) {
+    return new OutboxEntry(
+        trackId,
+        operator,
+        remoteAddress,
+        operationId,
+        decidedAtMillis,
+        values,
+        outcome,
+        acceptedAt,
+        hasStatedTime,
+        newSequenceNumber);
   }
 
   OutboxEntry withValues(ObjectNode newValues) {
@@ -90,7 +131,8 @@ public record OutboxEntry(
         newValues,
         outcome,
         newAcceptedAt,
-        hasStatedTime);
+        hasStatedTime,
+        sequenceNumber);
   }
 
   @Nullable AlertKind findAlertKind() {

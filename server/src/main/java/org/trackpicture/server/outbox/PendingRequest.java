@@ -1,5 +1,6 @@
 package org.trackpicture.server.outbox;
 
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
@@ -18,6 +19,11 @@ import org.trackpicture.server.post.PostHandle;
 public final class PendingRequest {
   /** With its share of the table's list, its listener and an unshared description. */
   private static final int BASE_BYTES = 320;
+
+  /** Names come last, because the report that has created their track can be gone. */
+  static final Comparator<PendingRequest> SUBMISSION_ORDER =
+      Comparator.comparing((PendingRequest pending) -> pending.request instanceof Request.Naming)
+          .thenComparingLong(pending -> pending.sequenceNumber);
 
   private static final Result UNKNOWN = new Result.Unknown();
 

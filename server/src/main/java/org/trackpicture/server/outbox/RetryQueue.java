@@ -7,11 +7,13 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.post.PostStatus;
@@ -27,8 +29,8 @@ import org.trackpicture.server.task.TaskErrors;
 
 /**
  * Submits the requests that a post has accepted until each has a final result, also across a
- * restart. An owner gets them unchanged and in each track's order, so an outage changes only when
- * they are saved. Thread-safe.
+ * restart. An owner gets them unchanged and in each track's order, which includes the entries of
+ * the {@link Outbox}, so an outage changes only when they are saved. Thread-safe.
  */
 public final class RetryQueue implements AutoCloseable {
   public static final long RETRY_INTERVAL_MILLIS = 1_000;
@@ -57,6 +59,7 @@ public final class RetryQueue implements AutoCloseable {
   private final LocalContacts contacts;
   private final Predicate<String> isRevoked;
   private final RetryTable table;
+  private final WaitingEntries waitingEntries;
   private final AtomicLong sequenceNumber = new AtomicLong();
   private final AtomicBoolean isWriteRequested = new AtomicBoolean();
   private final SnapshotFile urgentFile;
@@ -90,6 +93,7 @@ public final class RetryQueue implements AutoCloseable {
     this.contacts = contacts;
     this.isRevoked = isRevoked;
     table = new RetryTable(settings.precision(), capacityBytes);
+    waitingEntries = new WaitingEntries(post::getMonotonicMillis);
     Path urgentPath = directory.resolve(URGENT_FILE_NAME);
     Path otherPath = directory.resolve(FILE_NAME);
     restoreRequests(urgentPath, SnapshotFile.getCopyPath(urgentPath), otherPath);
@@ -105,7 +109,10 @@ public final class RetryQueue implements AutoCloseable {
       String clientId, Request request, PendingRequest.Listener listener) {
     PendingRequest pending =
         new PendingRequest(
-            sequenceNumber.incrementAndGet(), clientId, contacts.addShownAlerts(request), listener);
+            sequenceNumber.incrementAndGet(),
+            clientId,
+            contacts.addSavedAlerts(contacts.addShownAlerts(request)),
+            listener);
     pending.isInFlight = true;
     if (pending.isEvent()) {
       pending.acceptedAt = ProvisionalTime.readTime(post);
@@ -114,7 +121,9 @@ public final class RetryQueue implements AutoCloseable {
     return pending;
   }
 
-  /** Makes the first attempt, after the earlier requests of these tracks. */
+  /**
+   * Makes the first attempt, after the earlier requests of these tracks. An alert waits for none.
+   */
   public void submitRequests(String clientId, List<PendingRequest> requests, Executor executor) {
     ProvisionalTime acceptedAt = ProvisionalTime.readTime(post);
     if (acceptedAt != null) {
@@ -129,7 +138,7 @@ public final class RetryQueue implements AutoCloseable {
         }
       }
     }
-    if (table.isEmpty()) {
+    if (table.isEmpty() && waitingEntries.isEmpty()) {
       startAttempt(clientId, requests, executor);
       return;
     }
@@ -138,13 +147,20 @@ public final class RetryQueue implements AutoCloseable {
     for (PendingRequest pending : requests) {
       String trackId = pending.request.trackId();
       if (mayReachOwner(status, trackId)) {
-        table.reviewRequests(trackId, this::findObsolete);
+        long maxSequenceNumber = waitingEntries.getMaxSequenceNumber(trackId);
+        if (pending.sequenceNumber > maxSequenceNumber && !pending.isAlert()) {
+          table.onResult(pending, new Result.Unknown(), true);
+          continue;
+        }
         // A full link must not get each report twice.
-        ordered.addAll(takeRetries(trackId, earlier -> !RetryTable.isOverloaded(earlier)));
+        ordered.addAll(
+            takeRetries(trackId, maxSequenceNumber, earlier -> !RetryTable.isOverloaded(earlier)));
       }
       ordered.add(pending);
     }
-    startAttempt(clientId, ordered, executor);
+    if (!ordered.isEmpty()) {
+      startAttempt(clientId, ordered, executor);
+    }
   }
 
   /**
@@ -187,9 +203,55 @@ public final class RetryQueue implements AutoCloseable {
     retryTracks(table.getTrackIds(false), false, executor);
   }
 
-  /** Returns once the pending requests of {@code trackIds} that an owner can get are submitted. */
-  synchronized void flushTracks(Collection<String> trackIds) {
-    retryTracks(trackIds, true, Runnable::run);
+  /**
+   * Returns the sequence number of a new outbox entry, for which its track's later requests wait.
+   */
+  long acceptEntry(String trackId) {
+    long entryNumber = sequenceNumber.incrementAndGet();
+    waitingEntries.addEntry(trackId, entryNumber);
+    return entryNumber;
+  }
+
+  /** Sets the outbox's pending entries, none of which is in an attempt. */
+  void replaceEntries(List<OutboxEntry> entries) {
+    entries.forEach(entry -> sequenceNumber.accumulateAndGet(entry.sequenceNumber(), Math::max));
+    waitingEntries.replaceEntries(
+        entries.stream()
+            .collect(
+                Collectors.toMap(OutboxEntry::trackId, OutboxEntry::sequenceNumber, Math::min)));
+  }
+
+  /**
+   * Submits the outbox's {@code entries} in one batch with the pending requests of their tracks.
+   * Completes with the results of {@code entries}, which the outbox retries itself.
+   */
+  synchronized CompletableFuture<List<Result>> submitEntries(
+      String clientId, List<PendingRequest> entries) {
+    List<String> trackIds =
+        entries.stream().map(entry -> entry.request.trackId()).distinct().toList();
+    List<PendingRequest> batch = new ArrayList<>(entries);
+    trackIds.forEach(
+        trackId -> batch.addAll(takeRetries(trackId, Long.MAX_VALUE, pending -> true)));
+    batch.sort(PendingRequest.SUBMISSION_ORDER);
+    CompletableFuture<List<Result>> attempt = submitBatch(clientId, batch);
+    trackIds.forEach(waitingEntries::removeTrack);
+    return attempt.thenApply(
+        results -> {
+          Map<PendingRequest, Result> resultsByRequest = new LinkedHashMap<>();
+          batch.forEach(
+              pending -> resultsByRequest.put(pending, results.get(resultsByRequest.size())));
+          List<Result> entryResults = new ArrayList<>();
+          for (PendingRequest entry : entries) {
+            Result result = Objects.requireNonNull(resultsByRequest.remove(entry));
+            entryResults.add(result);
+            if (Refusals.needsRetry(result)) {
+              waitingEntries.addEntry(entry.request.trackId(), entry.sequenceNumber);
+            }
+          }
+          resultsByRequest.forEach(
+              (pending, result) -> TaskErrors.runTask(() -> onResult(pending, result)));
+          return entryResults;
+        });
   }
 
   @Override
@@ -202,9 +264,12 @@ public final class RetryQueue implements AutoCloseable {
     PostStatus status = post.getStatus();
     Map<String, List<PendingRequest>> batchesByClientId = new LinkedHashMap<>();
     for (String trackId : trackIds) {
-      table.reviewRequests(trackId, this::findObsolete);
+      if (!mayReachOwner(status, trackId)) {
+        table.reviewRequests(trackId, this::findObsolete);
+        continue;
+      }
       List<PendingRequest> requests =
-          mayReachOwner(status, trackId) ? takeRetries(trackId, pending -> true) : List.of();
+          takeRetries(trackId, waitingEntries.getMaxSequenceNumber(trackId), pending -> true);
       if (!requests.isEmpty()) {
         String clientId = isUrgent ? URGENT_CLIENT_ID : requests.get(0).clientId;
         List<PendingRequest> batch =
@@ -223,8 +288,10 @@ public final class RetryQueue implements AutoCloseable {
     return Refusals.mayReachOwner(status, settings.shardMap().getShard(trackId));
   }
 
-  private List<PendingRequest> takeRetries(String trackId, Predicate<PendingRequest> filter) {
-    List<PendingRequest> requests = table.takeRequests(trackId, filter);
+  private List<PendingRequest> takeRetries(
+      String trackId, long maxSequenceNumber, Predicate<PendingRequest> filter) {
+    table.reviewRequests(trackId, this::findObsolete);
+    List<PendingRequest> requests = table.takeRequests(trackId, maxSequenceNumber, filter);
     requests.forEach(pending -> pending.listener.onRetry());
     return requests;
   }
@@ -268,8 +335,7 @@ public final class RetryQueue implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void startAttempt(String clientId, List<PendingRequest> requests, Executor executor) {
-    Attempts.submitRequests(
-            post, clientId, requests.stream().map(pending -> pending.request).toList())
+    submitBatch(clientId, requests)
         .thenAcceptAsync(
             results -> {
               for (int index = 0; index < requests.size(); index++) {
@@ -279,6 +345,12 @@ public final class RetryQueue implements AutoCloseable {
               }
             },
             executor);
+  }
+
+  private CompletableFuture<List<Result>> submitBatch(
+      String clientId, List<PendingRequest> requests) {
+    return Attempts.submitRequests(
+        post, clientId, requests.stream().map(pending -> pending.request).toList());
   }
 
   private void onResult(PendingRequest pending, Result result) {

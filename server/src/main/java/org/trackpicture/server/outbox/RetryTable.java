@@ -146,14 +146,15 @@ final class RetryTable {
   }
 
   /**
-   * Starts an attempt with the track's requests that are in none, if {@code filter} accepts one of
-   * them. Names come last, because the report that has created their track can be gone.
+   * Starts an attempt with the track's requests up to {@code maxSequenceNumber} that are in none,
+   * if {@code filter} accepts one of them.
    */
-  synchronized List<PendingRequest> takeRequests(String trackId, Predicate<PendingRequest> filter) {
+  synchronized List<PendingRequest> takeRequests(
+      String trackId, long maxSequenceNumber, Predicate<PendingRequest> filter) {
     List<PendingRequest> requests =
         requestsById.getOrDefault(trackId, List.of()).stream()
-            .filter(pending -> !pending.isInFlight)
-            .sorted(Comparator.comparing(pending -> pending.request instanceof Request.Naming))
+            .filter(pending -> !pending.isInFlight && pending.sequenceNumber <= maxSequenceNumber)
+            .sorted(PendingRequest.SUBMISSION_ORDER)
             .toList();
     if (requests.stream().noneMatch(filter)) {
       return List.of();

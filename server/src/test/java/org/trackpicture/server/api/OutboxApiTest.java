@@ -26,10 +26,15 @@ import org.trackpicture.core.ownership.ShardLog;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.ShownAlert;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.PackedCodec;
@@ -37,6 +42,8 @@ import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.outbox.Outbox;
 import org.trackpicture.server.outbox.OutboxEntry.Status;
+import org.trackpicture.server.outbox.PendingRequest;
+import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.transport.PeerDirectory;
 import org.trackpicture.testing.ExpectedFailure;
 
@@ -75,6 +82,70 @@ class OutboxApiTest extends ApiFixture {
     assertThat(sendGet("/v1/outbox").getJson().get("entries")).isEmpty();
     assertThat(sendRequest("DELETE", PATH, "").status()).isEqualTo(409);
     assertThat(listContactIds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void feedRequestsAndEntriesReachTheOwnerInTheirOrder(boolean restarts) throws Exception {
+    Request first = submitFromFeed(createFeedReport(-5_000));
+    addEntry(BODY, -4_000);
+    Request second = submitFromFeed(createFeedReport(-3_000));
+    if (restarts) {
+      restartServer();
+    }
+    addEntry(BODY, -2_000);
+    Request name = submitFromFeed(new Request.Naming("kestrel/voice", "ais", "A", post.nowMillis));
+    post.requests.clear();
+
+    reconnectPost(null);
+    retries.retryRequests(Runnable::run);
+    waitForStatus(Status.SAVED);
+
+    assertThat(post.requests)
+        .extracting(request -> request instanceof Request.ManualEntry ? "entry" : (Object) request)
+        .containsExactly(first, "entry", second, "entry", name);
+  }
+
+  @Test
+  void newFeedReportWaitsForAnEntryButNotForAStalledOutbox() throws Exception {
+    addEntry(BODY, -4_000);
+    outbox.close();
+    reconnectPost(null);
+
+    Request report = submitFromFeed(createFeedReport(-3_000));
+    Request alert = submitFromFeed(createFeedReport(-2_000, "b-a-o-tbl"));
+    retries.retryRequests(Runnable::run);
+    assertThat(post.requests).containsExactly(alert);
+
+    post.monotonicMillis = 6_000;
+    retries.retryRequests(Runnable::run);
+    assertThat(post.requests).containsExactly(alert, report);
+  }
+
+  @Test
+  void storedDeleteListsTheSavedAlertsThatWereShownAtItsReceipt() throws Exception {
+    post.refusalReason = null;
+    submitFromFeed(createFeedReport(-3_000, "b-a-o-tbl"));
+    post.fanOut.awaitCycle().join();
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    for (long offsetMillis : List.of(-1_000L, 1_000L)) {
+      long timeMillis = post.nowMillis + offsetMillis;
+      submitFromFeed(
+          new Receipt(Receipt.Channel.COT, timeMillis)
+              .stampRequest(
+                  new Request.Withdrawal("kestrel/voice", "tak", timeMillis, true)
+                      .toOperatorRequest()));
+    }
+    restartServer();
+    post.requests.clear();
+
+    reconnectPost(null);
+    retries.retryRequests(Runnable::run);
+
+    assertThat(post.requests)
+        .extracting(request -> ((Request.Withdrawal) request).shownAlerts())
+        .containsExactly(
+            List.of(), List.of(new ShownAlert(AlertKind.EMERGENCY, "ais", post.nowMillis - 3_000)));
   }
 
   @Test
@@ -569,6 +640,25 @@ class OutboxApiTest extends ApiFixture {
         new Sequencer(FakePost.SETTINGS, log, 1, 0, () -> 1_000, new ObservationHistory());
     post.requests.forEach(request -> sequencer.sequenceRequest(request, post.nowMillis));
     return log.getTrack("kestrel/voice");
+  }
+
+  private Request submitFromFeed(Request request) {
+    retries.submitRequests(
+        "feed",
+        List.of(retries.acceptRequest("feed", request, PendingRequest.Listener.NONE)),
+        Runnable::run);
+    return request;
+  }
+
+  private static Request createFeedReport(long offsetMillis) {
+    return createFeedReport(offsetMillis, null);
+  }
+
+  private static Request createFeedReport(long offsetMillis, String cotType) {
+    Description description = new Description(null, null, null, cotType);
+    long timeMillis = FakePost.NOW_MILLIS + offsetMillis;
+    return new SensorReport("kestrel/voice", timeMillis, 54, 18, 0, 0, 0, description, Quality.NONE)
+        .toRequest(FakePost.SETTINGS.precision(), "ais");
   }
 
   private Response addEntry(String body, long offsetMillis) throws Exception {

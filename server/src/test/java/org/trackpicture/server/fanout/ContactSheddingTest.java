@@ -23,7 +23,7 @@ class ContactSheddingTest {
           Quality.NONE);
 
   private final LocalContacts contacts =
-      new LocalContacts(FakePost.SETTINGS, 1_000, 1 << 20, id -> null);
+      new LocalContacts(FakePost.SETTINGS, 1_000, 1 << 20, new MarkedTracks(), id -> null);
 
   private void addUnknownResults(Request request, int requestCount, boolean isShedding) {
     contacts.addResults(
@@ -34,7 +34,8 @@ class ContactSheddingTest {
 
   @Test
   void fullQueueAndFullTableKeepEveryAlertAndShowItFirst() {
-    LocalContacts small = new LocalContacts(FakePost.SETTINGS, 100_000, 16 << 20, id -> null);
+    LocalContacts small =
+        new LocalContacts(FakePost.SETTINGS, 100_000, 16 << 20, new MarkedTracks(), id -> null);
     List<Request> reports = new ArrayList<>();
     for (int index = 0; index < 40_000; index++) {
       reports.add(createReport("t" + index, "radar", Description.NONE));

@@ -21,12 +21,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.ownership.ShardLog;
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.access.AccessControl;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
@@ -45,7 +47,7 @@ class FeedRestartTest {
   private static final String AIRCRAFT_POSITION = "MSG,3,1,1,A1,1,,,,,,9000,,,54,18,,,0,0,0,0";
 
   @TempDir Path directory;
-  private final FakePost post = new FakePost();
+  private FakePost post = new FakePost();
   private AuditLog auditLog;
   private int messageCount;
 
@@ -72,6 +74,24 @@ class FeedRestartTest {
     assertThat(getMarks(AIRCRAFT_ID).alerts()).hasSize(1);
 
     sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,1234,0,0,0,");
+    assertThat(getMarks(AIRCRAFT_ID).alerts()).isEmpty();
+  }
+
+  @Test
+  void ordinarySquawkEndsAnEmergencyThatOnlyTheStoredPictureHas() {
+    sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,7700,0,-1,0,");
+    TrackState stored = post.fanOut.findTrack(AIRCRAFT_ID, false).join().orElseThrow();
+    post.close();
+    post = new FakePost();
+    post.state = PostStatus.State.RECOVERING;
+    post.fanOut.onStoredPicture(List.of(stored));
+    post.fanOut.startThread(post);
+    assertThat(getMarks(AIRCRAFT_ID).alerts()).hasSize(1);
+
+    sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,1234,0,0,0,");
+    assertThat(post.requests).last().isInstanceOf(Request.Withdrawal.class);
+
+    post.fanOut.onTrack(FakePost.createTrack(AIRCRAFT_ID, stored.version() + 1, 0, false));
     assertThat(getMarks(AIRCRAFT_ID).alerts()).isEmpty();
   }
 
