@@ -2,6 +2,7 @@ package org.trackpicture.core.cluster;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The newest decided grant of each shard. */
@@ -34,19 +35,20 @@ public final class GrantTable {
 
   /**
    * Returns the posts that share only such groups with {@code owner} in which they are the second
-   * standby and {@code relayId} is the first.
+   * standby and {@code isMonitor} accepts the first.
    */
-  BitSet findStandbyIdsBehindRelay(Incarnation owner, int relayId) {
+  BitSet findMonitoredStandbyIds(Incarnation owner, IntPredicate isMonitor) {
     BitSet standbyIds = new BitSet();
     BitSet otherIds = new BitSet();
     for (Grant grant : grants) {
       if (grant != null && (grant.owner().equals(owner) || grant.standbys().contains(owner))) {
-        boolean isRelayed = grant.owner().equals(owner) && grant.standby().postId() == relayId;
-        grant.getMemberIds().forEach((isRelayed ? standbyIds : otherIds)::set);
+        int firstId = grant.standby().postId();
+        boolean isMonitored = grant.owner().equals(owner) && isMonitor.test(firstId);
+        grant.getMemberIds().forEach((isMonitored ? standbyIds : otherIds)::set);
+        otherIds.set(firstId);
       }
     }
     standbyIds.andNot(otherIds);
-    standbyIds.clear(relayId);
     return standbyIds;
   }
 

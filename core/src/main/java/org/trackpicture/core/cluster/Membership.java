@@ -61,18 +61,33 @@ public final class Membership implements ClusterView {
         && hasRadioEnd(peerId);
   }
 
+  /**
+   * Returns the second standbys of this radio that a fast first standby monitors too. Their
+   * heartbeats would take 4% of its downlink.
+   */
+  private BitSet selectLazyPeers(int relayId) {
+    if (!isHealthyFastPeer(relayId)) {
+      return new BitSet();
+    }
+    BitSet peerIds =
+        grants.findMonitoredStandbyIds(localPost.getIncarnation(), this::isHealthyFastPeer);
+    peerIds.clear(relayId);
+    return peerIds;
+  }
+
+  private boolean isHealthyFastPeer(int peerId) {
+    return reachability.isRelayHeard(peerId)
+        && links.getPathQuality(peerId) == PathQuality.GOOD
+        && isEligible(peerId)
+        && !isRadio(peerId);
+  }
+
   /** Publishes {@code own} and recomputes the view. */
   public void refreshMembers(Announcement own) {
     announcements.publishAnnouncement(own, peerId -> isReachable(peerId) || links.isHeard(peerId));
     Incarnation local = localPost.getIncarnation();
     reachability.refreshReachability(own.relayId(), grants.findSecondStandbyId(local));
-    // The relay monitors these standbys too. Their heartbeats would take 4% of a radio's downlink.
-    reachability.setLazyPeers(
-        reachability.isRelayHeard(own.relayId())
-                && links.getPathQuality(own.relayId()) == PathQuality.GOOD
-                && isEligible(own.relayId())
-            ? grants.findStandbyIdsBehindRelay(local, own.relayId())
-            : new BitSet());
+    reachability.setLazyPeers(selectLazyPeers(own.relayId()));
     announcements.gossip.sendEntries(
         peerId -> reachability.getForwardedPostIds(peerId, own.measurements().impaired()));
     clusterClock.refreshOffset(isRadio(getLocalPostId()), hasQuorumContact());

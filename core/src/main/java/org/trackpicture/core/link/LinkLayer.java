@@ -739,6 +739,6 @@ public final class LinkLayer implements Links {
     long previousMillis = nowMillis;
     nowMillis = context.clock().getMonotonicMillis();
     activeMillis += Math.min(nowMillis - previousMillis, MAX_STEP_MILLIS);
-    context.localHealth().recordStep(nowMillis - previousMillis, nowMillis);
+    context.localHealth().recordStep(nowMillis - previousMillis, nowMillis, activeMillis);
   }
 }

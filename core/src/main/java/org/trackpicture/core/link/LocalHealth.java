@@ -21,6 +21,11 @@ final class LocalHealth {
   /** A longer step is a pause, which delays the clock readings that wait in the socket. */
   private static final long MAX_REGULAR_STEP_MILLIS = 50;
 
+  /**
+   * In a longer step the socket can overflow, whose delay and loss look like those of a slow link.
+   */
+  private static final long MIN_BACKLOG_STEP_MILLIS = 300;
+
   private final LossAverage loss = new LossAverage();
   private long backlogEndActiveMillis;
   private long resumedAtMillis;
@@ -32,7 +37,7 @@ final class LocalHealth {
   private long periodEndMillis;
 
   /** Records the time between two readings of the clock. */
-  void recordStep(long stepMillis, long nowMillis) {
+  void recordStep(long stepMillis, long nowMillis, long activeMillis) {
     if (nowMillis >= periodEndMillis) {
       periodEndMillis = nowMillis + PERIOD_MILLIS;
       previousLongestMillis = currentLongestMillis;
@@ -41,7 +46,9 @@ final class LocalHealth {
     if (stepMillis > MAX_REGULAR_STEP_MILLIS) {
       pauseMemoryEndMillis = nowMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS;
     }
-
+    if (stepMillis >= MIN_BACKLOG_STEP_MILLIS) {
+      backlogEndActiveMillis = activeMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS;
+    }
     if (stepMillis <= MAX_PREDICTIVE_MILLIS) {
       currentLongestMillis = Math.max(currentLongestMillis, stepMillis);
     } else {

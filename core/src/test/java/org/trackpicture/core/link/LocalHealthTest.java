@@ -11,9 +11,9 @@ class LocalHealthTest {
   @Test
   void shortPauseMarksDatagramsAsPossiblyDelayedForAWhile() {
     LocalHealth localHealth = new LocalHealth();
-    localHealth.recordStep(4, 1000);
+    localHealth.recordStep(4, 1000, 1000);
     assertThat(localHealth.mayHaveDelayedDatagrams(1000, 1000)).isFalse();
-    localHealth.recordStep(900, 1900);
+    localHealth.recordStep(900, 1900, 1100);
     assertThat(localHealth.mayHaveDelayedDatagrams(2000, 1200)).isTrue();
     assertThat(localHealth.mayHaveDelayedDatagrams(4000, 3200)).isFalse();
   }
@@ -32,7 +32,7 @@ class LocalHealthTest {
   /** Returns the time in which a post ignores feedback, in the minute after a suspension. */
   private static long measureResumptionMillis(long backlogMillis) {
     LocalHealth health = new LocalHealth();
-    health.recordStep(SUSPENSION_MILLIS, SUSPENSION_MILLIS);
+    health.recordStep(SUSPENSION_MILLIS, SUSPENSION_MILLIS, 0);
     long resumptionMillis = 0;
     for (long activeMillis = 0; activeMillis < 60_000; activeMillis += POLL_INTERVAL_MILLIS) {
       long nowMillis = SUSPENSION_MILLIS + activeMillis;

@@ -25,6 +25,12 @@ class ReceiveBacklogTest {
   }
 
   @Test
+  void risingDelayKeepsTheRateOfAPostThatPollsTwiceASecond() {
+    runWithRisingDelay(() -> node.isPaused = network.nowMillis % 450 != 0);
+    assertThat(node.links.getMeasuredKbps()).isEqualTo(SATELLITE.kbps());
+  }
+
+  @Test
   void measurementResumesAfterABacklog() {
     node.links.onReceiveBacklog();
     runWithRisingDelay(() -> {});
