@@ -22,11 +22,21 @@ import org.trackpicture.testing.ExpectedFailure;
 
 /** Of seven satellite posts, the pair of shard 0 and two others have a second bearer. */
 class BearerTest {
-  private final ScriptedCluster script = ScriptedCluster.createSatellites(7, 1);
-  private final Machine jammed = script.owner;
-  private final List<Machine> equipped =
-      List.of(script.owner, script.standby, script.others.get(0), script.others.get(1));
+  private ScriptedCluster script;
+  private Machine jammed;
+  private List<Machine> equipped;
   private int trackIndex;
+
+  BearerTest() {
+    createCluster(1);
+  }
+
+  private void createCluster(long seed) {
+    script = ScriptedCluster.createSatellites(7, seed);
+    jammed = script.owner;
+    equipped = List.of(script.owner, script.standby, script.others.get(0), script.others.get(1));
+    trackIndex = 0;
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -67,11 +77,16 @@ class BearerTest {
     assertThat(getCount(jammed, "link_bearer_changes")).isEqualTo(2);
   }
 
+  /** The result depends on which datagrams are lost, so one seed can pass by chance. */
   @Test
+  @ExpectedFailure(bug = "slow-bearer-failover", message = "lag in ms")
   void watchedTracksLagLessThanThreeSecondsInAFailoverUnderLoad() {
-    jamUnderLoad();
-    submitReportsForMillis(500);
-    assertThat(measureMaxWatchedLagMillis(6_500)).as("lag in ms").isLessThan(3_000);
+    for (long seed = 1; seed <= 10; seed++) {
+      createCluster(seed);
+      jamUnderLoad();
+      submitReportsForMillis(500);
+      assertThat(measureMaxWatchedLagMillis(6_500)).as("lag in ms").isLessThan(3_000);
+    }
   }
 
   @Test
