@@ -68,7 +68,7 @@ final class BackupRequester {
     if (!backupIds.equals(namedIds)) {
       namedIds = backupIds;
       readyIds.retainAll(backupIds);
-      links.sendMessage(
+      links.sendUrgentMessage(
           stream.sourceId, new HandshakeMessage.SetBackups(backupIds.get(0), backupIds.get(1)));
     }
     if (links.isOverdueEitherWay(stream.sourceId)) {
