@@ -225,7 +225,7 @@ final class Subscriber {
     RetainedStream stream = retained;
     if (stream == null || !subscribes || stream.checkExpiry(nowMillis)) {
       retained = null;
-    } else if (stream.hasSourceReturned()) {
+    } else if (stream.hasSourceReturned() || stream.getSourceId() == relaySelector.getRelayId()) {
       restoreRetainedStream(stream);
     } else {
       stream.requester.runDueTasks(stream.requester.getNamedIds(), false);
