@@ -1,7 +1,7 @@
 # A cut path or a change of addresses delays the picture (R40)
 
 K66 and K55. Found by the project's own fault tests, and reproduced by an independent check of a record. Cut paths are fixed.
-Simultaneous changes of address, and a relay that only sends, remain open.
+Simultaneous changes of address remain open, and [a relay that only sends](bug-relay-failure-delays-radio.md) is fixed.
 
 **How it showed.** Between geostationary posts, one cut path delayed updates by up to 6.6 s, and an owner's cut from both standbys by up to 6.8 s on real posts.
 
@@ -35,8 +35,6 @@ Delivering the commits was not enough: the late posts were members, and the gran
 - **Two posts that move** receive nothing for 0.9 s. Their peers learn of the loss only from an acknowledgement after the outage, so the lag is at least 0.9 + 2 × 0.6 = 2.1 s.
   Four seeds have 2.1 to 3.3 s; the longer ones need a second round of retransmissions. A blind retransmission to a peer that reports silence would meet the bound only for
   outages of about this length, and was not built. `LagLimitTest.twoPostsWithALongDelayChangeAddresses` is an expected failure.
-- **A relay that only sends.** In the failing seed, the fast posts have every update 0.8 s after the cut. The radio turns to its geostationary backup at 0.95 s, and
-  has them at 2.15 s. `OneWayRelayTest` is an expected failure.
 - **With `standby_count = 1`,** an owner that is cut from its standby shows its last updates after 2.1 s: d, 0.3 s until the standby is overdue, and a round trip to a third post.
 
 ## An owner without both standbys stalled

@@ -32,3 +32,8 @@ in one run).
 
 **Wrong guesses.** A lost request or answer adds only 0.35 s, because a repair restores it. These changes were held back with
 [another one](bug-cut-path-delays-picture.md), because two tests of the 5 s failed with all of them. Both pass without that one.
+
+**A fourth cause** left one of three seeds of `OneWayRelayTest` at 2.4 s. A relay that receives nothing subscribes to other posts, and a new
+interest gave such a post another round trip before it was overdue. If that post was the backup, it got the report 0.95 s late. The report now also
+follows the heartbeats that the peer's own interest promises. Eight seeds have 1.59 to 1.72 s. I first suspected the backup's pacer, but an urgent
+first message gained only 0.06 s.

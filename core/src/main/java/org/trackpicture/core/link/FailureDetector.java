@@ -281,18 +281,24 @@ final class FailureDetector {
 
   /** Returns whether the measured loss explains the present silence less than once in 10^4. */
   boolean isOverdue(long nowMillis) {
-    return isOverdue(localInterest, nowMillis);
+    return isOverdue(localInterest, getWaitStartMillis(), nowMillis);
   }
 
-  /** Like {@link #isOverdue(long)}, but also if only the peer monitors this post. */
+  /**
+   * Like {@link #isOverdue(long)}, but also if the peer monitors this post. It then sends
+   * heartbeats already, so a new local interest gives it no more time.
+   */
   boolean isOverdueBySharedInterest(long nowMillis) {
-    return isOverdue(getSharedInterest(), nowMillis);
+    return isOverdue(nowMillis) || isOverdue(remoteInterest, lastHeardMillis, nowMillis);
   }
 
-  private boolean isOverdue(@Nullable Interest interest, long nowMillis) {
-    long firstAnswerMillis = expectationStartMillis + path.getRoundTripMillis();
+  private long getWaitStartMillis() {
+    return Math.max(lastHeardMillis, expectationStartMillis + path.getRoundTripMillis());
+  }
+
+  private boolean isOverdue(@Nullable Interest interest, long startMillis, long nowMillis) {
     return interest != null
-        && nowMillis - Math.max(lastHeardMillis, firstAnswerMillis)
+        && nowMillis - startMillis
             > overdueHeartbeatCount * getExpectedIntervalMillis(interest) + OVERDUE_MARGIN_MILLIS;
   }
 

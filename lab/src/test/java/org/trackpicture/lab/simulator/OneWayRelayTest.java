@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.track.Precision;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** A relay sends but receives nothing, and its backup has a long delay. Times are simulated. */
 class OneWayRelayTest {
@@ -31,7 +30,6 @@ class OneWayRelayTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "cut-path-delays-picture", message = "lag in ms")
   void relayThatIsNotYetTheStandbyOfItsRadioIsReplacedInTime() {
     assertLagsWithinLimit(
         3,
