@@ -2,6 +2,7 @@ package org.trackpicture.core.placement;
 
 import static org.trackpicture.core.placement.Plan.NO_POST;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -136,6 +137,11 @@ final class LoadModel {
 
   int getRelayedRadioCount(int postId) {
     return relayedRadioCounts[postId];
+  }
+
+  /** Returns the number of posts that share a role with {@code postId}. */
+  int countPartners(int postId) {
+    return (int) Arrays.stream(sharedRoleCounts[postId]).filter(count -> count > 0).count();
   }
 
   int getSharedRoleCount(int firstId, int secondId) {

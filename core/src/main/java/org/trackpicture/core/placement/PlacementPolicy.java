@@ -54,6 +54,9 @@ public final class PlacementPolicy {
   /** The heartbeats and acknowledgements of each partner take up to 10% of a radio's link. */
   private static final double RADIO_PARTNER_PRICE_MILLIS = 400;
 
+  /** Four partners of a radio weigh as much as a new one. */
+  private static final double PARTNER_COUNT_PRICE_MILLIS = RADIO_PARTNER_PRICE_MILLIS / 4;
+
   /** Spreads the takeover of a lost post's shards over several standbys. */
   private static final double SAME_PARTNER_PRICE_MILLIS = 2;
 
@@ -543,7 +546,11 @@ public final class PlacementPolicy {
           ? 0
           : RADIO_PARTNER_PRICE_MILLIS;
     }
-    double priceMillis = 0;
+    // A radio that is the partner of every relay would otherwise be the cheapest for all groups.
+    double priceMillis =
+        state.radiosAreQuorum() && posts.get(postId).radio()
+            ? PARTNER_COUNT_PRICE_MILLIS * load.countPartners(postId)
+            : 0;
     for (int index = 0; index < roleIndex; index++) {
       int sharedRoleCount = load.getSharedRoleCount(groupIds[index], postId);
       if (posts.get(groupIds[index]).radio() || posts.get(postId).radio()) {

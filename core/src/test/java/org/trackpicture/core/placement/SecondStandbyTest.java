@@ -113,6 +113,28 @@ class SecondStandbyTest {
   }
 
   @Test
+  void radioThatKnowsEveryRelayDoesNotGetAllRolesOfAQuorumOfRadios() {
+    PlannedCluster cluster = new PlannedCluster();
+    cluster.standbyCount = 2;
+    List<Post> relays = cluster.addFastPosts(5, 300);
+    List<Post> radios = IntStream.range(0, 19).mapToObj(unused -> cluster.addRadio()).toList();
+    Post knownRadio = radios.get(9);
+    for (Post relay : relays) {
+      Shard shard = cluster.addHomeShard(relay, 10);
+      shard.ownerId = relay.id;
+      shard.standbyId = radios.get(2 + relay.id).id;
+      shard.secondStandbyId = knownRadio.id;
+    }
+    radios.forEach(radio -> cluster.addHomeShard(radio, 10));
+
+    cluster.applyPlan();
+
+    assertThat(cluster.shards)
+        .filteredOn(shard -> shard.secondStandbyId == knownRadio.id)
+        .hasSizeLessThanOrEqualTo(relays.size());
+  }
+
+  @Test
   void radioIsNoSecondStandby() {
     PlannedCluster cluster = new PlannedCluster();
     cluster.standbyCount = 2;
