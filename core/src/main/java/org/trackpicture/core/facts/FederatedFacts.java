@@ -115,7 +115,12 @@ public final class FederatedFacts {
         federated.stream()
             .map(amendments -> selectLocalDecisions(amendments.decisions()))
             .reduce(local, Decisions::mergeAmendments);
-    return ofLocalOperators.removeClearings().inheritFrom(values).inheritFrom(latest);
+    // The latest value can be one that the reuse of an alias's id has ended.
+    Decisions clearings =
+        Decisions.NONE.withOrigins(
+            latest.affiliation() == null ? latest.affiliationOrigin() : Origin.NONE,
+            latest.label() == null ? latest.labelOrigin() : Origin.NONE);
+    return ofLocalOperators.removeClearings().inheritFrom(values).inheritFrom(clearings);
   }
 
   /**

@@ -116,6 +116,17 @@ final class ImportAdmission {
         : kept.selectEvents(event -> !DisplacedPositions.isPosition(event));
   }
 
+  /**
+   * Returns the time that follows the drops of a federate's statement, or 0 for another request.
+   */
+  static long getStatedStartMillis(Request request) {
+    return request instanceof Request.Facts submitted && findFederatedScope(request) != null
+        ? submitted.facts().drops().stream()
+            .mapToLong(drop -> drop.droppedAtMillis() + 1)
+            .reduce(0, Math::max)
+        : 0;
+  }
+
   private static @Nullable Scope findFederatedScope(Request request) {
     if (request instanceof Request.Report report) {
       return Scope.isFederateSource(report.source()) ? Scope.ofSource(report.source()) : null;

@@ -82,14 +82,24 @@ final class PositionRules {
     reportingSources.removeTrack(trackId);
   }
 
+  Verdict judgePosition(
+      @Nullable TrackState held,
+      Request.Report report,
+      long enteredAtMillis,
+      Supplier<Domain> getNextDomain) {
+    return judgePosition(held, report, enteredAtMillis, 0, getNextDomain);
+  }
+
   /**
    * @param enteredAtMillis the decision time if {@code report} is a manual entry, or 0
+   * @param statedStartMillis when the object began by a federate's statement, or 0
    * @param getNextDomain returns the track's domain once the report's claims have joined
    */
   Verdict judgePosition(
       @Nullable TrackState held,
       Request.Report report,
       long enteredAtMillis,
+      long statedStartMillis,
       Supplier<Domain> getNextDomain) {
     Position position = RequestFacts.createPosition(report, enteredAtMillis);
     if (held == null) {
@@ -129,7 +139,10 @@ final class PositionRules {
     if (report.quality().startsTrack()
         && isOwnId
         && isImport
-        && (intervalMillis > NEW_TRACK_REPETITION_MILLIS || !isReachable)
+        // A repetition finds a position of the new object.
+        && (precision.toTime(statedStartMillis) > held.observation().time()
+            || intervalMillis > NEW_TRACK_REPETITION_MILLIS
+            || !isReachable)
         && ImportAdmission.canEndObject(report.source(), held, batch)) {
       return new Verdict(Outcome.STARTS_TRACK, position);
     }

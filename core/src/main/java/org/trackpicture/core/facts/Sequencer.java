@@ -144,7 +144,11 @@ public final class Sequencer {
         report == null
             ? Verdict.KEEPS
             : admission.positionRules.judgePosition(
-                held, report, getEnteredAtMillis(request), () -> computeNextDomain(request, held));
+                held,
+                report,
+                getEnteredAtMillis(request),
+                ImportAdmission.getStatedStartMillis(request),
+                () -> computeNextDomain(request, held));
     if (redirection != null && verdict.outcome() != Outcome.STARTS_TRACK) {
       return redirection;
     }

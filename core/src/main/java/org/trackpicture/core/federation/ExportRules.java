@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -124,11 +123,8 @@ record ExportRules(Federate federate, ClusterSettings settings) {
   /**
    * Returns {@code track} with the merges that {@link MergeLink} reads. They name only this
    * cluster's own aliases, and a former primary that is exported too.
-   *
-   * @param findPrimary returns the track that takes the requests for an id, or null
    */
-  ExportedTrack addMerges(
-      ExportedTrack track, TrackState state, Function<String, @Nullable TrackState> findPrimary) {
+  ExportedTrack addMerges(ExportedTrack track, TrackState state, EndedMerges endedMerges) {
     TrackFacts facts = state.attributes().facts().explicitFacts();
     Statement statement = track.statement();
     TrackFilter filter = federate.filter();
@@ -152,20 +148,7 @@ record ExportRules(Federate federate, ClusterSettings settings) {
                     null));
       }
     }
-    for (MergeState merge : facts.merges()) {
-      if (merge.aliasId().isEmpty() && !merge.isActive()) {
-        TrackState primary = findPrimary.apply(merge.primaryId());
-        boolean isExported = primary != null && selectExport(primary).statement().isLive();
-        stated =
-            stated.joinMerge(
-                new MergeState(
-                    primary != null && isExported ? primary.id() : "",
-                    merge.startedAtMillis(),
-                    MergeState.Phase.SEPARATED,
-                    new Origin("", merge.origin().decidedAtMillis()),
-                    false));
-      }
-    }
+    stated = endedMerges.addLinks(stated, facts);
     return new ExportedTrack(track.id(), statement.withDecisions(stated), track.position());
   }
 

@@ -41,6 +41,7 @@ final class Exporter {
   final int subscription;
   private final LocalCluster cluster;
   private final ExportRules rules;
+  private final EndedMerges endedMerges;
   private final int maxTrackCount;
   private final Map<String, Unsent> unsentAlerts = new LinkedHashMap<>();
   private final Map<String, Unsent> unsentChanges = new LinkedHashMap<>();
@@ -64,6 +65,7 @@ final class Exporter {
       byte @Nullable [] heldHashes) {
     this.cluster = cluster;
     rules = new ExportRules(federate, cluster.settings());
+    endedMerges = new EndedMerges(rules, cluster.picture()::findTrack, this::findPrimary);
     this.subscription = subscription;
     this.maxTrackCount = maxTrackCount;
     frameMillis = cluster.clock().getMonotonicMillis();
@@ -248,8 +250,7 @@ final class Exporter {
     }
     return isAlias
         ? rules.selectAliasExport(id, state)
-        : keepTime(
-            rules.addMerges(rules.selectExport(state), state, this::findPrimary), state, sent);
+        : keepTime(rules.addMerges(rules.selectExport(state), state, endedMerges), state, sent);
   }
 
   private @Nullable TrackState findPrimary(String id) {

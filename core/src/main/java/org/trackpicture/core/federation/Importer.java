@@ -22,6 +22,7 @@ import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.ingress.Ingress;
+import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RefusalReason;
@@ -50,6 +51,10 @@ final class Importer {
     @Nullable ExportedTrack received;
     Statement statement = Statement.RETRACTION;
     List<MergeLink> links = List.of();
+
+    /** The local amendments that the id's last reuse has ended. Its former aliases inherit them. */
+    Decisions formerDecisions = Decisions.NONE;
+
     @Nullable Position position;
     boolean needsFacts;
     boolean isAdmitted;
@@ -265,6 +270,10 @@ final class Importer {
         id -> {
           TrackState state = cluster.picture().findTrack(id);
           return state == null ? TrackFacts.NONE : audit.findFacts(state);
+        },
+        id -> {
+          Entry linked = entriesById.get(id);
+          return linked == null ? Decisions.NONE : linked.formerDecisions;
         });
   }
 
@@ -381,6 +390,7 @@ final class Importer {
     long heldTime = state.observation().time();
     if (entry.statement.endsObjectAt(cluster.settings().precision().toMillis(heldTime))) {
       entry.needsFacts = true;
+      entry.formerDecisions = FederatedFacts.selectLocalDecisions(state.attributes().decisions());
       return position.withObservation(position.observation(), position.quality().withNewTrack());
     }
     // After a separation, the federate's track returns to its own position without a later time.
@@ -431,8 +441,9 @@ final class Importer {
     Statement.History history =
         new Statement.History(source, entry.fieldMask, entry.reportedAtMillis);
     Precision precision = cluster.settings().precision();
+    boolean startsTrack = position != null && position.quality().startsTrack();
     TrackFacts facts =
-        inheritDecisions(entry, held)
+        inheritDecisions(entry, startsTrack ? TrackFacts.NONE : held)
             .createFacts(history, position, entry.statedAtMillis, precision);
     // A retraction alone would leave the amendments that a merge here has inherited.
     return federate.isRevoked()

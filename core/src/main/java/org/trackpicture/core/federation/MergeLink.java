@@ -48,13 +48,15 @@ record MergeLink(String trackId, long startMillis, long endMillis) {
    * local fact changes and nothing is exported.
    *
    * @param held the import's facts, which keep what it has inherited from a collected tombstone
+   * @param findFormerDecisions returns the local amendments that the last reuse of an id has ended
    */
   static Statement inheritDecisions(
       Statement statement,
       String source,
       List<MergeLink> links,
       TrackFacts held,
-      Function<String, TrackFacts> findFacts) {
+      Function<String, TrackFacts> findFacts,
+      Function<String, Decisions> findFormerDecisions) {
     if (links.isEmpty() || !statement.isSupported()) {
       return statement;
     }
@@ -67,6 +69,9 @@ record MergeLink(String trackId, long startMillis, long endMillis) {
       if (other.findSource(source) != null) {
         candidates.add(Statement.findDecisions(other, scope));
         candidates.add(Statement.findDecisions(other, Scope.OWN));
+      }
+      if (link.endMillis != Long.MAX_VALUE) {
+        candidates.add(findFormerDecisions.apply(link.trackId));
       }
       for (Decisions candidate : candidates) {
         inherited = inherited.mergeAmendments(link.selectLocalDecisions(candidate));
