@@ -41,3 +41,26 @@ The simulator then ran 200 seeds with a build that defers three fifths of all tu
 ## The question for the second run
 
 Is the worst of 96 posts within 2 s of a report's submission at 200,000 reports/s, when all run the changes? If it is not, which owners and stages make up the slowest 1%?
+
+## The second run: 200,000 reports/s on machines that were too small
+
+All posts ran `1ab165b3`, with seed 2 and 100 s after the warm-up. To save machine time, each had 6 cores instead of 8. That was a wrong guess: the mean use was 3.2 cores, but twelve hosts withheld 40 to 60%, and five of those machines
+had under one idle core. Their agents then could not read the consoles, so four posts were 6 to 14 s late while they stated a lag of 1 to 3 s.
+
+| Each cell: median / 90% / worst post | Floor | Measured |
+| --- | --- | --- |
+| Submit to saved at a fast owner, p99, s | 0.3 | 0.98 / 1.21 / 1.41 |
+| The same, forwarded by a fast post | 0.6 | 1.55 / 1.68 / 2.24 |
+| Saved to shown at fast posts, p99, s | 0.3 | 0.91 / 2.9 / 42 |
+| Submit to shown at fast posts, p99, s | 0.9 | 4.3 / 4.8 / 43 |
+| Violations; failed reports | | 9 stalls and 359 late results, all at one post; 1.7% |
+
+That post's host withheld 60%, and its machine was full, which left its protocol thread 0.15 to 0.35 core. It lost its roles after 36 s and did not regain them. It then took its lag for a slow link, chose relays, renewed all of its
+sessions several times, and refused its own sensors' reports. Those are 1.4% of the load, so they set every post's p99 from submission. It was current again 150 s after the start.
+
+**A larger heap gains nothing.** The young generation stays at 40 MiB during the first load, because the heap grows only after a marking. On the shared machine, `-Xms1500m` lowered the pauses of a post with a third of
+the speed from 21 to 16% of the time, and its p99 was 25 s instead of 21.
+
+## The question for the third run
+
+With 8 cores again, and alternating with 0.4.0 on the same machines: is the worst post within 2 s at 200,000 reports/s, and a post with half the speed within 4 s at 300,000? Does a prefetch in blocks make applying cheaper?
