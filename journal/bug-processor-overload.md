@@ -65,7 +65,12 @@ has the warm-up.
 outlast the deadline. `cold-start` [now passes](cold-start.md#the-warm-up-must-finish), but posts without a warm-up still stall, so the issue stays open. Both simulator tests still fail, because the simulated host has neither the server's
 input queue nor its timer.
 
-**A slow post regains its home shards.** In [`division-400k`](where-the-time-goes.md), an owner with half of its processor time lost its shards, got its home shards back 12 s later while it was
-30 s behind, and stalled them again for up to 7.8 s. Placement gives no role to a post that announces a lag, but it ignores all lags once most fast posts announce one, because the cause is then
-probably at their sources. The median post's lag was 3.6 to 6.8 s around that time, and a lag is announced from 4 s, so that is the probable cause. The rule should compare a post's lag with the median one.
-`LaggingHomePostTest` has the case as an expected failure. It scripts the announcements, because decoding takes no time in the simulator.
+**A slow post regained its home shards (R36, fixed).** In [`division-400k`](where-the-time-goes.md), an owner with half of its processor time lost its shards, got its home shards back 12 s later while it was
+30 s behind, and stalled them again for up to 7.8 s. Placement gave no role to a post that announces a lag, but it ignored all lags once most fast posts announced one, because the cause is then
+probably at their sources. A post now gains no role while its lag exceeds twice the median one. `LaggingHomePostTest` failed before that. It scripts the announcements, because decoding takes no time in the simulator.
+`division-400k` was not run again.
+
+**A slow post never drained its backlog (R29, fixed; R46 and R91, improved).** The project's own runs of 96 posts found it. The post decoded on its protocol thread alone, and stored each compacted update as a whole state.
+[time-scale.md](time-scale.md) has the causes, the changes and their cost. `ApplyQueueTest.pollDoesNotWaitForTheDecodingThreads`, `UnstoredChangesTest` and `StateHistoryTest.movesThatSkipVersionsAreNotIrregular` test them.
+
+**Still open at 96 posts.** A post with a quarter of the speed can stall its home shards for 7 to 9 s. One that had even less took its lag for a slow link, chose relays and renewed its sessions; that was not traced.
