@@ -127,7 +127,9 @@ final class Session {
     if ((isSilent && !isControl) || !(isAheadOfShare || isPacerOpen(isControl))) {
       return false;
     }
-    Segment segment = isSilent ? null : outbound.pollLost(priority, nowMillis);
+    // A retransmission that waits for seconds on a full uplink makes the path count as failing.
+    Channel lowestLostPriority = peer.isInBackupMesh() ? Channel.PICTURE : priority;
+    Segment segment = isSilent ? null : outbound.pollLost(lowestLostPriority, nowMillis);
     if (segment != null) {
       retransmitSegment(segment, nowMillis);
     } else if (outbound.hasQueuedBytes(priority)

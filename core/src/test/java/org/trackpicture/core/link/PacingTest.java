@@ -63,6 +63,26 @@ class PacingTest {
   }
 
   @Test
+  void retransmissionBetweenBackupRadiosDoesNotWaitForAnotherPeersLog() {
+    TestNetwork network =
+        new TestNetwork(1, LossRecovery.AUTOMATIC, Collections.nCopies(4, RADIO.withLoss(0)), true);
+    Node owner = network.getNode(0);
+    network.monitorAll(Interest.PAIR);
+    network.runFor(20_000);
+
+    network.cutPath(0, 1);
+    owner.sendMessage(1, Channel.REQUEST, 600);
+    network.runFor(150);
+    owner.sendMessage(2, Channel.LOG, 500_000);
+    owner.sendMessage(3, Channel.LOG, 500_000);
+    network.runFor(350);
+    network.healAll();
+    network.runFor(2_000);
+
+    assertThat(network.getNode(1).getDeliveries(Channel.REQUEST)).hasSize(1);
+  }
+
+  @Test
   void unacknowledgedTimeStartsAgainWhenAnOutageEnds() {
     TestNetwork network = new TestNetwork(1, SATELLITE.withLoss(0), RADIO.withLoss(0));
     LinkLayer links = network.getNode(0).links;

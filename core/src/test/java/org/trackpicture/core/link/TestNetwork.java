@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.Bearer;
+import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Clock;
@@ -56,6 +58,7 @@ final class TestNetwork {
   double replayFraction;
 
   private final LossRecovery lossRecovery;
+  private final BearerPair workingPair;
   private final Set<List<Integer>> cutPaths = new HashSet<>();
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
@@ -68,7 +71,13 @@ final class TestNetwork {
   }
 
   TestNetwork(long seed, LossRecovery lossRecovery, List<Profile> profiles) {
+    this(seed, lossRecovery, profiles, false);
+  }
+
+  /** With {@code usesBackups}, a profile is that of a backup bearer behind a jammed satellite. */
+  TestNetwork(long seed, LossRecovery lossRecovery, List<Profile> profiles, boolean usesBackups) {
     this.lossRecovery = lossRecovery;
+    workingPair = usesBackups ? new BearerPair(1, 1) : BearerPair.PRIMARY;
     random = new Random(seed);
     roster =
         new Roster(
@@ -81,11 +90,8 @@ final class TestNetwork {
                             "post" + id,
                             "",
                             "",
-                            profiles.get(id).kbps,
-                            true,
-                            "",
-                            List.of(),
-                            false))
+(usesBackups ? Profile.SATELLITE : profiles.get(id)).kbps, true, "", List.of(), false, false, "",
+usesBackups ? List.of(new Bearer("backup", "post" + id + ":2", profiles.get(id).kbps, "")) : List.of(), ""))
                 .toList(),
             List.of());
     for (Profile profile : profiles) {
@@ -264,6 +270,13 @@ final class TestNetwork {
     }
 
     @Override
+    public void sendDatagram(int peerId, BearerPair pair, byte[] datagram) {
+      if (pair.equals(workingPair)) {
+        sendDatagram(peerId, datagram);
+      }
+    }
+
+    @Override
     public void sendDatagram(int peerId, byte[] datagram) {
       if (datagram.length > MAX_DATAGRAM_BYTES) {
         throw new AssertionError("datagram length " + datagram.length + " exceeds the maximum");
@@ -324,7 +337,7 @@ final class TestNetwork {
             (double) (nowMillis + STEP_MILLIS), () -> receiveDatagram(senderId, datagram));
       } else {
         receivedBytes += datagram.length + OVERHEAD_BYTES;
-        links.onDatagram(senderId, datagram);
+        links.onDatagram(senderId, workingPair, datagram);
       }
     }
   }
