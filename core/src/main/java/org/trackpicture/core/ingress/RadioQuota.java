@@ -14,8 +14,11 @@ import org.trackpicture.core.host.TimeBase;
  * alerts and decisions.
  */
 final class RadioQuota {
-  /** The part of a downlink for all requests and entries, and likewise that for the picture. */
-  private static final double LINK_FRACTION = 1.0 / 3;
+  /**
+   * The part of a downlink for all requests and entries, and likewise that for the picture. The
+   * other half carries headers, heartbeats, notices and repairs.
+   */
+  private static final double LINK_FRACTION = 0.25;
 
   /** An entry with few updates, with its records and tags. */
   private static final int BITS_PER_ENTRY_UPDATE = 80;
