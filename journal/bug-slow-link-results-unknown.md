@@ -34,3 +34,14 @@ Under that overload, two seeds are worse than the 5 to 9% from before replica gr
 owner after that has stopped, and return too late for a save at the new one. `DegradedLinksTest.overloadedSlowLinkAcceptsOrRefusesNearlyEveryReport` failed when one lost datagram moved
 that handoff into its window. Its bound is unchanged, but its window now begins 5 s later if a grant has just changed. A second test measures the 5 s from that grant, and is an expected failure.
 The same trace showed a planned copy that was abandoned after 3 s without an acknowledgement, and repeated as a whole. Its timeout is now 6 s.
+
+## Admission by the uplink's backlog
+
+This attempt was not kept. It refused requests, local ones too, while the uplink had over 150 ms queued, and subtracted the standby's round trip from a local deadline.
+In four simulated seeds, 15 to 27% of the reports around a home shard's return ended `unknown`, against 19 to 25% without it. The traces show why admission cannot help:
+
+- After two losses on a path of 1.2 s, later segments wait for the retransmission, and answers take 4.6 to 6 s. A degraded uplink sends no repairs.
+- Answers wait behind the shard's copy, which has the higher priority.
+- The new owner starts its epoch with 130 to 186 kbit/s to two standbys.
+
+The next thing to try is to keep a home shard away from a post whose uplink is full.

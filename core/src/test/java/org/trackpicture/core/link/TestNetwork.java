@@ -12,9 +12,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Bearer;
-import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
@@ -90,8 +90,19 @@ final class TestNetwork {
                             "post" + id,
                             "",
                             "",
-(usesBackups ? Profile.SATELLITE : profiles.get(id)).kbps, true, "", List.of(), false, false, "",
-usesBackups ? List.of(new Bearer("backup", "post" + id + ":2", profiles.get(id).kbps, "")) : List.of(), ""))
+                            (usesBackups ? Profile.SATELLITE : profiles.get(id)).kbps,
+                            true,
+                            "",
+                            List.of(),
+                            false,
+                            false,
+                            "",
+                            usesBackups
+                                ? List.of(
+                                    new Bearer(
+                                        "backup", "post" + id + ":2", profiles.get(id).kbps, ""))
+                                : List.of(),
+                            ""))
                 .toList(),
             List.of());
     for (Profile profile : profiles) {
