@@ -23,10 +23,16 @@ and their mean delay from 1.98 to 1.72 s. Under `brigade` neither changed (2.6 a
 
 **Cost.** After a pause of 3 s, half as many more updates miss 2 s.
 
+## A relay that was cut off too
+
+After a partition the radio's link has had no outage: the overdue updates reach its relay all at once, and looked new. For 4 s after most of its shards were stale, the
+relay now dates a stale shard's changes 10 s back, so the catch-up ends with exactly those. That flood also passed for a lasting overload, whose holding cost bits for 20 s, so a
+catch-up no longer counts as load. In `RadioCatchUpTest`, the two changes lowered the p99 after the catch-up from 4.8 to 3.1 s.
+
 ## What failed
 
 - **Holding.** In a plain sweep the longest wait is twice the mean, so I expected the order of age to halve it. But a pass costs change flags and cannot be shorter than
   about a second, and the watched tracks go first. It gained 1 s of 7, and nearly doubled the updates over 2 s after a short pause.
-- **Deferral after the relay's own catch-up,** as after a partition. Later stale shards extended that catch-up by 5 s, so it deferred updates of a post that was current
-  again. In a simulated `chaos`, 1 s' worth then took 11 s, where 1.7 s' worth had taken 6 s.
+- **A catch-up that lasts while any shard is stale.** Later stale shards extended it by 5 s, so it deferred updates of a post that was current again. In a simulated
+  `chaos`, 1 s' worth then took 11 s, where 1.7 s' worth had taken 6 s.
 - **Wrong guess:** that the link stays idle for 4 s after an outage. My benchmark had queued its other traffic during the outage.

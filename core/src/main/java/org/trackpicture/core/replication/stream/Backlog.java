@@ -358,7 +358,11 @@ final class Backlog {
 
   /** Makes the changes up to {@code endMillis} part of a catch-up. */
   void extendCatchUp(long endMillis) {
-    catchUpMillis = endMillis;
+    catchUpMillis = isCatchingUp() ? Math.max(catchUpMillis, endMillis) : endMillis;
+  }
+
+  boolean isCatchingUp() {
+    return catchUpMillis != Long.MAX_VALUE;
   }
 
   /** Starts a catch-up after an outage, and defers the backlog that a long one leaves. */
@@ -371,7 +375,7 @@ final class Backlog {
       Arrays.stream(groups).forEach(group -> group.sweep.addSlots(group.savedSlots));
     }
     lastFrameMillis = nowMillis;
-    if (catchUpMillis == Long.MAX_VALUE
+    if (!isCatchingUp()
         || Math.min(nowMillis, getOldestMillis(priority -> !priority.isBulk())) <= catchUpMillis) {
       return;
     }

@@ -34,6 +34,9 @@ final class OutboundStream {
   /** A subscriber has a shard's confirmed index within this time after the shard has started. */
   private static final long CONFIRMATION_MILLIS = 1_000;
 
+  /** A post that was cut off has nearly all shards this long after it has half of them. */
+  private static final long RETURN_MILLIS = 4_000;
+
   /** A lost standby can have saved updates for this long after its last as-of time. */
   private static final long UNSENT_TAIL_MILLIS = 500;
 
@@ -64,6 +67,9 @@ final class OutboundStream {
 
   /** A restarted subscriber needs the changes up to this time before it shows anything. */
   private long confirmationEndMillis = Long.MIN_VALUE;
+
+  /** Until then, the changes of stale shards are those of an outage of this post. */
+  private long returnEndMillis = Long.MIN_VALUE;
 
   OutboundStream(
       StreamContext context,
@@ -298,7 +304,12 @@ final class OutboundStream {
       } else if (priority == Priority.ROUTINE && isCatchingUp(entry.shard, nowMillis)) {
         priority = Priority.CATCH_UP;
       }
-      unsent.addChange(entry, state, priority, nowMillis);
+      long sinceMillis = nowMillis;
+      if (nowMillis < returnEndMillis && isStale(entry.shard, nowMillis)) {
+        sinceMillis -= Priority.CATCH_UP.getAdvanceMillis();
+        unsent.extendCatchUp(sinceMillis);
+      }
+      unsent.addChange(entry, state, priority, sinceMillis);
     }
   }
 
@@ -331,9 +342,11 @@ final class OutboundStream {
 
   /** Returns whether the subscriber has just restarted, or this post was cut off from the shard. */
   private boolean isCatchingUp(int shard, long nowMillis) {
-    return nowMillis < confirmationEndMillis
-        || nowMillis - replica.getShard(shard).getAsOfMillis()
-            > Priority.CATCH_UP.getAdvanceMillis();
+    return nowMillis < confirmationEndMillis || isStale(shard, nowMillis);
+  }
+
+  private boolean isStale(int shard, long nowMillis) {
+    return nowMillis - replica.getShard(shard).getAsOfMillis() > Priority.CATCH_UP.getAdvanceMillis();
   }
 
   /** Such updates arrive only from the next standby, and are then older than the whole backlog. */
@@ -376,6 +389,9 @@ final class OutboundStream {
           view.isRadio(getPeerId())
               && unsent.isBusy(takesPreviews)
               && unsent.getOldestMillis(false) > nowMillis - TimeBase.LAG_BOUND_MILLIS;
+      if (2 * subscriptions.keySet().stream().filter(shard -> isStale(shard, nowMillis)).count() > subscriptions.size()) {
+        returnEndMillis = nowMillis + RETURN_MILLIS;
+      }
       lastMaintenanceMillis = nowMillis;
       sendDigest(nowMillis);
       // A source that has since got every tombstone, as a new standby does, can complete the shard.

@@ -104,8 +104,9 @@ final class UnsentChanges {
     // A lasting load falls slowly, so that the pause of a takeover does not end the sweeps.
     load = Math.max(sample, Math.min(lastingLoad, (3 * Math.min(FULL_LOAD, load) + sample) / 4));
     changeCount = 0;
-    // New tracks raise the cost of all states until the codec has learned their periods.
-    boolean isLoading = backlog.countQueuedEntries() > Backlog.MIN_LOADING_TRACK_COUNT;
+    // New tracks raise the cost of all states until the codec has learned their periods, and so
+    // does a catch-up.
+    boolean isLoading = backlog.countQueuedEntries() > Backlog.MIN_LOADING_TRACK_COUNT || backlog.isCatchingUp();
     lastingLoad +=
         ((isLoading ? Math.min(1, sample) : sample) - lastingLoad) / LASTING_LOAD_SAMPLE_COUNT;
     backlog.isOverloaded =
