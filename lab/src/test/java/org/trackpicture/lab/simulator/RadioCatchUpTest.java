@@ -45,11 +45,11 @@ class RadioCatchUpTest {
     Machine radio = loaded.cluster.getMachine(RADIO_ID);
     loaded.runForMillis(50_000);
     int relayId = LoadedClusters.getRelay(loaded, radio).postId;
-    loaded.cluster.network.addCut(
-        Cut.createPartition(List.of(RADIO_ID, relayId)));
+    loaded.cluster.network.addCut(Cut.createPartition(List.of(RADIO_ID, relayId)));
     loaded.runForMillis(20_000);
     List<TrackState> missedStates =
-        List.copyOf(loaded.cluster.getMachine((relayId + 1) % RADIO_ID).getProcess().getPicture().values());
+        List.copyOf(
+            loaded.cluster.getMachine((relayId + 1) % RADIO_ID).getProcess().getPicture().values());
 
     loaded.cluster.network.removeAllCuts();
     loaded.cluster.scheduler.runUntil(

@@ -292,11 +292,13 @@ final class Backlog {
     return new Frame.Cursor(
         group.index,
         group.sweep.getCursorSlot(),
+        0,
         Math.max(0, lastFrameMillis + clusterOffsetMillis));
   }
 
   void setCursor(Frame.Cursor cursor, long clusterOffsetMillis) {
-    lastFrameMillis = Math.max(lastFrameMillis, cursor.sentMillis() - clusterOffsetMillis);
+    long sentMillis = Math.max(cursor.idleMillis(), cursor.sentMillis());
+    lastFrameMillis = Math.max(lastFrameMillis, sentMillis - clusterOffsetMillis);
     groups[cursor.groupIndex()].sweep.setCursorSlot(cursor.slot());
   }
 

@@ -44,8 +44,10 @@ record Frame(Progress whole, Progress watched, long previewTime, byte[] encodedS
   /**
    * The slot at which the sweep of a {@link Backlog.Group} continues, and the cluster time at which
    * its frame was sent. Only a mirror is told.
+   *
+   * @param idleMillis when the link was last idle, which only release 0.4.0 states; otherwise 0
    */
-  record Cursor(int groupIndex, int slot, long sentMillis) {}
+  record Cursor(int groupIndex, int slot, long idleMillis, long sentMillis) {}
 
   void decodeStates(TrackDecoder decoder, TrackDecoder.StateHandler handler) {
     if (encodedStates.length > 0) {

@@ -346,7 +346,8 @@ final class OutboundStream {
   }
 
   private boolean isStale(int shard, long nowMillis) {
-    return nowMillis - replica.getShard(shard).getAsOfMillis() > Priority.CATCH_UP.getAdvanceMillis();
+    return nowMillis - replica.getShard(shard).getAsOfMillis()
+        > Priority.CATCH_UP.getAdvanceMillis();
   }
 
   /** Such updates arrive only from the next standby, and are then older than the whole backlog. */
@@ -389,7 +390,8 @@ final class OutboundStream {
           view.isRadio(getPeerId())
               && unsent.isBusy(takesPreviews)
               && unsent.getOldestMillis(false) > nowMillis - TimeBase.LAG_BOUND_MILLIS;
-      if (2 * subscriptions.keySet().stream().filter(shard -> isStale(shard, nowMillis)).count() > subscriptions.size()) {
+      if (2 * subscriptions.keySet().stream().filter(shard -> isStale(shard, nowMillis)).count()
+          > subscriptions.size()) {
         returnEndMillis = nowMillis + RETURN_MILLIS;
       }
       lastMaintenanceMillis = nowMillis;

@@ -106,7 +106,8 @@ final class UnsentChanges {
     changeCount = 0;
     // New tracks raise the cost of all states until the codec has learned their periods, and so
     // does a catch-up.
-    boolean isLoading = backlog.countQueuedEntries() > Backlog.MIN_LOADING_TRACK_COUNT || backlog.isCatchingUp();
+    boolean isLoading =
+        backlog.countQueuedEntries() > Backlog.MIN_LOADING_TRACK_COUNT || backlog.isCatchingUp();
     lastingLoad +=
         ((isLoading ? Math.min(1, sample) : sample) - lastingLoad) / LASTING_LOAD_SAMPLE_COUNT;
     backlog.isOverloaded =
