@@ -211,7 +211,7 @@ public final class Reachability {
               && (previous == null || !previous.monitoring())
               && !hearsRelay
               && announcements.isRadio(localPost.getPostId())
-              && announcements.isRadio(peerId);
+              && (announcements.isRadio(peerId) || !links.isSilent(peerId));
       if (isNewHub
           || ((isWithdrawal || heardNeighbours.get(peerId))
               && !beacon.equals(previous)
