@@ -8,4 +8,7 @@ R45, the rest of [an earlier bug](bug-radio-standby-after-loss.md). Open.
 
 **What would fix it.** The radio could sync and confirm new updates before it has the older states. It could then not continue alone, so a grant would have to say that a member is incomplete, and every takeover and recovery would have to respect that. I did not attempt it, because a mistake there loses saved updates.
 
+**Measured.** In the test's run with 30,000 tracks, the stall is 16.0 s. The radio rejects every estimate of its replica, and gets 260 kB of copies. Those take 9.0 s of its link, so the least stall with a
+complete standby is about 10.5 s. The rest goes to the picture's reserved quarter of the link, and to the new updates of the shards that already save. Stopping both would bring the stall near that limit, but not to 5 s, so it was not built.
+
 **Test.** `GroupRepairTest.radioThatHasJustReturnedBecomesTheOnlyStandbyInTime` is an expected failure.

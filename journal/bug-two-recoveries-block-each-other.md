@@ -10,3 +10,7 @@ prepare phase as soon as it sees another ballot, so it defeats each of the owner
 
 **Tests.** `ShardSenderTest.copyStartsAgainIfAHigherLogReplacesItsSource` and `ProposerTest.preparedAttemptLeavesARivalTheTimeForItsVote` failed before.
 A simulated return of the owner at eight different times did not reproduce the whole fault.
+
+**A wider search (R55).** Five simulated posts stopped cleanly and started again, while the owner was cut off and had the highest log. It returned at 280 different times, on LAN and satellite links, with one and two standbys.
+In 80 of those runs the standby's copies were also held up until after that return. The shard always saved again, after at most 6.2 s. Those 80 runs were repeated with both fixes undone. A few took up to a second longer, but none stopped.
+So the cause remains probable, and is not proven.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.link.PathMeasurement;
 import org.trackpicture.core.link.PathQuality;
@@ -203,7 +204,15 @@ public final class SelfAssessment {
 
   /** Returns whether the path between a radio and a fast post loses too much to carry a role. */
   boolean isRadioPathJammed(int peerId) {
-    return exceedsRadioLoss(peerId, JAMMED_LOSS_FRACTION);
+    // The estimate of loss can take 4 s, and a commit waits for the oldest segment meanwhile.
+    boolean isStalled =
+        links.getUnacknowledgedMillis(peerId) > TimeBase.LAG_BOUND_MILLIS
+            && announcements.isRadio(peerId)
+            && getQueueMillis(peerId) > FULL_QUEUE_MILLIS
+            && localPost.getRoster().hasRadioQuorum();
+    return isStalled
+        ? mayRadioPathBeJammed(peerId)
+        : exceedsRadioLoss(peerId, JAMMED_LOSS_FRACTION);
   }
 
   /** Returns whether that path has half of such a loss, which precedes it by about a second. */

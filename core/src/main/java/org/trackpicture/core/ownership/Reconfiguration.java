@@ -85,6 +85,7 @@ final class Reconfiguration {
   private boolean hasTakenBallot;
   private long retryMillis = Long.MIN_VALUE;
   private long ballotHeldMillis;
+  private long preparedAtMillis = Long.MIN_VALUE / 2;
 
   /** When the fault of a failed partner began, or the maximum. */
   private long faultMillis = Long.MAX_VALUE;
@@ -203,6 +204,12 @@ final class Reconfiguration {
       verdicts.replaceAll(
           (other, verdict) -> partnerMonitor.isNewlySuspected(other) ? Verdict.SUSPECT : verdict);
     }
+    // A grant that keeps a second jammed radio would only precede that radio's removal.
+    if (verdicts.containsValue(Verdict.FAILED)) {
+      verdicts.replaceAll(
+          (other, verdict) ->
+              verdict == Verdict.HEALTHY && mayBeJammed(other) ? Verdict.SUSPECT : verdict);
+    }
     // The copy itself can make its candidate look too busy to replace a failing owner.
     if (member.isSealed() && !copies.isEmpty() && partnerMonitor.isFailing(grant.owner())) {
       verdicts.put(grant.owner(), Verdict.FAILED);
@@ -250,6 +257,7 @@ final class Reconfiguration {
       copyToReplacement();
     }
     if (worst.compareTo(Verdict.SUSPECT) >= 0 && !proposer.isProposalFinal()) {
+      preparedAtMillis = clock.getMonotonicMillis();
       prepareVote(selectRunner(verdicts));
     }
   }
@@ -544,14 +552,19 @@ final class Reconfiguration {
    */
   private void takeBallotFromJammedRadio() {
     Incarnation holder = consensus.getBallotHolder(grant);
-    if (!hasTakenBallot
-        && !membership.isRadio(local.postId())
-        && partners.contains(holder)
-        && membership.getRoster().hasRadioQuorum()
-        && membership.getSelfAssessment().mayRadioPathBeJammed(holder.postId())) {
+    // The prepare phase of a runner that this post has just asked would defeat this one.
+    boolean mayHaveRunner =
+        clock.getMonotonicMillis() - preparedAtMillis < TimeBase.ROUND_TRIP_BOUND_MILLIS;
+    if (!hasTakenBallot && !mayHaveRunner && partners.contains(holder) && mayBeJammed(holder)) {
       hasTakenBallot = true;
       prepareVote(local);
     }
+  }
+
+  private boolean mayBeJammed(Incarnation partner) {
+    return !membership.isRadio(local.postId())
+        && membership.getRoster().hasRadioQuorum()
+        && membership.getSelfAssessment().mayRadioPathBeJammed(partner.postId());
   }
 
   /** A false suspicion leaves the highest ballot with a member whose loss would need two phases. */
