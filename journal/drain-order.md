@@ -27,7 +27,8 @@ and their mean delay from 1.98 to 1.72 s. Under `brigade` neither changed (2.6 a
 
 After a partition the radio's link has had no outage: the overdue updates reach its relay all at once, and looked new. For 4 s after most of its shards were stale, the
 relay now dates a stale shard's changes 10 s back, so the catch-up ends with exactly those. That flood also passed for a lasting overload, whose holding cost bits for 20 s, so a
-catch-up no longer counts as load. In `RadioCatchUpTest`, the two changes lowered the p99 after the catch-up from 4.8 to 3.1 s.
+catch-up no longer counts as load. In `RadioCatchUpTest`, the first change by itself lowers the p99 after the catch-up from 4.0 to 2.2 s. Its radio first was a voter, and
+the votes for the relay's return then took up to a third of its 32 kbit/s: 4.8 s before, and 3.1 or 4.2 s after, depending on their timing.
 
 ## What failed
 

@@ -5,6 +5,7 @@ import static org.trackpicture.lab.simulator.LinkClass.SATELLITE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.lab.history.Limits;
@@ -41,7 +42,16 @@ class RadioCatchUpTest {
   void updatesAfterTheCatchUpOfARelayDoNotWaitForItsBacklog() {
     List<LinkClass> links = LoadedClusters.createLinks(SATELLITE, RADIO_ID, 0);
     links.add(new LinkClass("slow", 32, 25, 0.02));
-    LoadedCluster loaded = new LoadedCluster(links, Precision.STANDARD, 5_000, 1_000, 1);
+    // The votes of so small a cluster would take up to a third of this link, whatever its backlog.
+    LoadedCluster loaded =
+        new LoadedCluster(
+            links,
+            Precision.STANDARD,
+            5_000,
+            1_000,
+            2,
+            post -> post.id() == RADIO_ID ? createNonVoter(post) : post,
+            1);
     Machine radio = loaded.cluster.getMachine(RADIO_ID);
     loaded.runForMillis(50_000);
     int relayId = LoadedClusters.getRelay(loaded, radio).postId;
@@ -60,7 +70,20 @@ class RadioCatchUpTest {
     loaded.runForMillis(12_000);
 
     assertThat(loaded.lagMeter.getLagMillis(radio).getTotalCount()).isGreaterThan(1_000);
-    assertThat(loaded.lagMeter.getLagMillis(radio).getValueAtPercentile(99)).isLessThan(4_000);
+    assertThat(loaded.lagMeter.getLagMillis(radio).getValueAtPercentile(99)).isLessThan(3_000);
+  }
+
+  private static RosterPost createNonVoter(RosterPost post) {
+    return new RosterPost(
+        post.id(),
+        post.name(),
+        post.address(),
+        post.publicKey(),
+        post.linkKbps(),
+        false,
+        post.failureDomain(),
+        List.of(),
+        false);
   }
 
   private static boolean hasShown(Machine machine, TrackState state) {
