@@ -9,3 +9,5 @@ Two independent reviews compared every changed test with `cff2d20a`, by reading.
 - A restore of 40,000 tracks with two sensors saved no report for 36 s on an overloaded machine. The limit that followed was only simulated.
 - `ReplicaAnswer` is one message, whatever its size.
 - Not tried: gateways that have relocated to radios, a forced roster that restores a wider export filter, and outbox entries in a restored backup.
+- At `22a547a0`, `lab simulate --federation --seed 56409` shows a dropped import again. Both members of its shard at the exporter lost their disks, and the gateway that took over had never shown the drop. Whether the drop
+  itself was lost there is not established.

@@ -67,6 +67,16 @@ class ReleaseUpgradeIT {
           load.scheduleWithFixedDelay(
               () -> submitReports(MOVING_TRACK_COUNT), 0, 100, TimeUnit.MILLISECONDS);
       cluster.stopPosts(List.of(ABSENT_NAME));
+      // A stopping post of the release hands its shards to any post that it still counts as
+      // running.
+      for (String name : UPGRADED_NAMES) {
+        waitUntil(
+            () ->
+                assertThat(cluster.getStatus(name).path("posts").valueStream())
+                    .filteredOn(post -> post.path("name").asText().equals(ABSENT_NAME))
+                    .singleElement()
+                    .matches(post -> !post.path("reachable").asBoolean(true)));
+      }
       waitUntil(() -> assertShowsEverySavedTrack("kestrel"));
       cluster.stopPosts(UPGRADED_NAMES);
 
