@@ -32,7 +32,7 @@ Under that overload, two seeds are worse than the 5 to 9% from before replica gr
 
 **The return of a home shard.** A handoff to a geostationary post whose 256 kbit/s are full costs about 1,800 `unknown` results, of 2,500 reports a second. Its requests reach the old
 owner after that has stopped, and return too late for a save at the new one. `DegradedLinksTest.overloadedSlowLinkAcceptsOrRefusesNearlyEveryReport` failed when one lost datagram moved
-that handoff into its window. Its bound is unchanged, but its window now begins 5 s later if a grant has just changed. A second test measures the 5 s from that grant, and is an expected failure.
+that handoff into its window. Its bound is unchanged, but its window now begins 5 s after both home shards have returned, which takes 28 to 34 s. A second test measures the 5 s from the first of those grants, and is an expected failure.
 The same trace showed a planned copy that was abandoned after 3 s without an acknowledgement, and repeated as a whole. Its timeout is now 6 s.
 
 ## Admission by the uplink's backlog

@@ -77,10 +77,12 @@ class DegradedLinksTest {
     for (long seed = 1; seed <= 4; seed++) {
       LoadedCluster loaded = startWithOverloadedSlowLink(seed);
       loaded.runForMillis(20_000);
-      // The return of a home shard has its own results, for up to 5 s after its grant.
-      List<Grant> grants = loaded.getGrants();
+      // The next test measures the first 5 s after the return of a home shard.
+      assertThat(
+              loaded.cluster.scheduler.runUntil(
+                  () -> countSlowPostShards(loaded) == 2, 100, 60_000))
+          .isTrue();
       loaded.runForMillis(5_000);
-      loaded.runForMillis(loaded.getGrants().equals(grants) ? 0 : 5_000);
 
       assertNearlyAllAcceptedOrRefused(loaded, 10_000);
     }
@@ -91,12 +93,15 @@ class DegradedLinksTest {
   void overloadedSlowLinkAcceptsOrRefusesNearlyEveryReportWhileAHomeShardReturns() {
     LoadedCluster loaded = startWithOverloadedSlowLink(1);
     loaded.runForMillis(8_000);
-    BooleanSupplier hasReturned =
-        () -> loaded.getGrants().stream().anyMatch(grant -> grant.owner().postId() == 2);
+    BooleanSupplier hasReturned = () -> countSlowPostShards(loaded) > 0;
     assertThat(hasReturned.getAsBoolean()).isFalse();
     assertThat(loaded.cluster.scheduler.runUntil(hasReturned, 100, 30_000)).isTrue();
 
     assertNearlyAllAcceptedOrRefused(loaded, 5_000);
+  }
+
+  private static long countSlowPostShards(LoadedCluster loaded) {
+    return loaded.getGrants().stream().filter(grant -> grant.owner().postId() == 2).count();
   }
 
   private static LoadedCluster startWithOverloadedSlowLink(long seed) {
