@@ -17,10 +17,13 @@ Only fast posts send them: between radios they lengthened a takeover to 5.05 s i
 
 [Previews](radio-previews.md) now hide a single loss on the reference links. After a fault, [overdue changes are deferred](radio-deferral.md), and that entry has the newest figures.
 
+R37 and R57: [the change of relay](time-relay.md) now takes less of the link, and [a partition](retained-stream.md) no longer costs the dictionary. The run
+of R57 was not traced again.
+
 **Still open.** A full link has no room for repairs, and drains the backlog of a relay's loss slowly. Lanes, and repairs that displace
 data, were built earlier and rejected (`experiments/radio-loss/`). `lag_ms` states the delay.
 
-**Test.** `LagLimitTest.relayOfABusyRadioIsLost` is an expected failure. It has 2.3 to 2.7 s, against about 2.1 s for the silence, the backup's
+**Test.** `LagLimitTest.relayOfABusyRadioIsLost` is an expected failure. It had 2.8 to 2.9 s in its last measurement, against about 2.1 s for the silence, the backup's
 request and the first sweep on its geostationary links. `busyRadioLosesDatagrams` passes with [longer repair windows](radio-room.md), which also
 records what shortened the first load.
 The late watched tracks of `resync-storm` were not reproduced:
