@@ -136,13 +136,16 @@ link's queue gives the same 5,083 ms.
 
 ## The jam, still open
 
-A fast post needs 2.2 to 4.4 s to see a loss of 30%, because its estimate averages 64 datagrams. The takeover then takes 2 s. Until the seal, the repairs keep the group saving the radio's own reports.
+A fast post needed 2.2 to 4.4 s to see a loss of 30%, because its estimate averages 64 datagrams. The takeover then takes 2 s. Until the seal, the repairs keep the group saving the radio's own reports.
 Another post's report takes a path without repairs, and times out if it was sent within about a second of the jam's start. Those shards get one report of another post every few seconds, so the checker counts
 the time until the next one is saved: 6.8 and 7.9 s with seed 2. The report itself was saved in one of these cases, and only its result was late.
 
 If the jammed radio held the first ballot, its removal also took a prepare phase. A fast member now runs that at half of the loss. With 3 fast posts and 9 radios, the longest stall of eight seeds
 fell from 5.9 to 5.0 s, and their mean from 4.6 to 4.0 s. The slowest group had two jammed members, and removed them one after the other.
 
-A lower threshold of loss was not tried again. A full downlink already causes wrong verdicts at the present one, and a cluster whose radios all lose 12% would move every role to the fast posts.
+Three of four other seeds then reached 5.0 to 5.2 s, for three reasons. The estimate of loss was late, so a segment that is 2 s old behind a queue now halves the threshold. A grant kept a second radio that
+was about to be jammed, so that radio now counts as suspect. And the early prepare phase met that of a runner which the same post had just asked. Eight seeds now stall for 3.3 to 3.9 s, against a least time of 3.3 s.
+
+A lower threshold without such a segment was not tried again. A full downlink already causes wrong verdicts at the present one, and a cluster whose radios all lose 12% would move every role to the fast posts.
 
 **Test.** `RadioPartitionTest.reportsForTheShardsOfJammedRadiosAreSaved` is an expected failure.

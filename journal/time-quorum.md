@@ -79,3 +79,29 @@ The changes were measured in three steps. Each cell has the longest stall in sec
 
 **Wrong guess.** After the pacing, the remaining stalls looked like those of groups. Those groups were saving all the time. The checker counts only healthy posts' reports, and a quiet shard gets one every few seconds,
 so a single refusal there is a stall.
+
+## Two later causes
+
+- One radio shared a role with every relay, and so was the cheapest second standby of 14 shards. It published them all in the partition, and 50 batches timed out while it seeded its streams. A radio's price now grows with its partners.
+  With seed 1, that left 2 such batches. The build also had that hour's changes to links and streams.
+- A radio that lost both of its fast standbys waited for the beacon of a fast hub in the same way. That stall fell from 4.4 to 3.6 s.
+
+## New seeds
+
+`lab simulate-scenario scenarios/radio-brigade.toml --warmup 30 --duration 100`, which gives a jam of 20 s and a partition of 30 s. The seeds are 56301, 56302 and 56303, in that order.
+The newer builds also have the other changes to links and streams of that day, which explain most of the gain in the radios' p99.
+
+| Build | Violations | Longest stall, s | Failed after the return, % | Fast p99, s | Radio p99, s | p99 in the partition, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 5, 1, 1 | 8.0, 5.4, 6.0 | 6.3, 3.3, 2.9 | 6.6, 4.0, 6.9 | 11.8, 9.0, 7.5 | 15.2, 10.0, 11.9 |
+| Before the last changes for the jam | 0, 0, 0 | 4.2, 4.0, 4.3 | 0.2, 0.9, 0.3 | 3.7, 3.2, 3.4 | 4.3, 3.7, 3.9 | 7.1, 6.3, 5.9 |
+| With them | 0, 0, 0 | 5.3, 3.8, 3.5 | 0.4, 0.5, 0.2 | 4.7, 3.4, 4.3 | 5.3, 3.9, 4.8 | 6.3, 6.3, 6.2 |
+
+The last row also has another half hour of other changes, and the cause of its higher p99s was not separated. Its 5.3 s is of a quiet shard, whose new epoch began 2.8 s into that time. The next report of a healthy post came 2.1 s later.
+An earlier build had a stall of 5.5 s with seed 56301, which the checker excuses. The partition began during a handoff's vote, so the radios first had to finish that vote, and then to remove its fast member.
+
+**What stands in the way of the p99s.** Without a fault they are 2.4 and 2.9 s, against floors of 1.6 and 1.9 s and a target of 3 s. Each handoff delays its shard for over 2 s, and the return needs one for every
+shard of a fast post. The short partition's p99 is that of the reports just before its end, which are shown only once the relay has caught up. A real partition of 60 s had 1.2 s at `112a7c4d`.
+
+**Cost.** After the return, groups stay pairs of radios for up to 35 s in place of 10 s. The first changes were compared with their parent at a tenth of the load, with seed 5 and 25 s. The fast and the radios' p99
+went from 1.38 and 2.16 s to 1.32 and 1.64 s in `brigade`, and from 1.79 and 1.59 s to 1.76 and 1.53 s in `field`. The medians did not change.
