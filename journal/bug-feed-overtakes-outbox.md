@@ -19,3 +19,7 @@ its client's clock. The retry queue cannot submit an entry by itself, because th
 
 **Costs and limits.** A feed's request waits for its track's entry until the outbox's next attempt, which is 0.5 s away unless an attempt is running.
 It waits at most 5.5 s for an outbox whose disk stalls. The first attempt of an alert never waits, and so can overtake an entry.
+A waiting name that precedes its track's first entry is saved, although a connected post keeps it for the feed's next position.
+
+**Reruns.** All 100 labels arrived in three runs. In one, which took 16 s longer, 20 positions moved. A position that follows an entry by over 15 s also
+moves the track at a connected post (100 of 100), which probably explains that run; its gaps were not recorded.

@@ -38,6 +38,7 @@ import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.metrics.FeedCounters;
 import org.trackpicture.server.metrics.PostMetrics;
 import org.trackpicture.server.report.TimeParser;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Each message goes to a new decoder, as after a restart of the feed's post. */
 @Timeout(60)
@@ -93,6 +94,26 @@ class FeedRestartTest {
 
     post.fanOut.onTrack(FakePost.createTrack(AIRCRAFT_ID, stored.version() + 1, 0, false));
     assertThat(getMarks(AIRCRAFT_ID).alerts()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "restart-loses-decoder-state", message = "squawk of the track")
+  void squawkReachesTheNextPosition() {
+    sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,1234,0,0,0,");
+    sendMessage("first", FeedProtocol.SBS, AIRCRAFT_POSITION);
+
+    TrackState track = post.fanOut.findTrack(AIRCRAFT_ID, false).join().orElseThrow();
+    assertThat(track.attributes().values().squawk()).as("squawk of the track").isEqualTo("1234");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "restart-loses-decoder-state", message = "cancellations")
+  void ordinarySquawkEndsASignalThatAnotherSendersEmergencyHides() {
+    sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,7700,0,-1,0,");
+    sendMessage("second", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,7600,0,-1,0,");
+    sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,1234,0,0,0,");
+
+    assertThat(post.requests).as("cancellations").anyMatch(Request.Withdrawal.class::isInstance);
   }
 
   @Test
