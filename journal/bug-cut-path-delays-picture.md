@@ -18,6 +18,15 @@ The follower gave up its substitute at each grant and at each single probe. Anyt
 | A cut primary gets its substitute at once, also after a stall. The owner sends the start of its epoch itself. | | 1.5 s | The same |
 | An owner keeps sending to followers that are only overdue. One that heard nothing had sent its last second of entries to its standbys alone. | | | 1.67 to 1.82 s, once 2.36 s |
 
+On real posts, the repro script then still had 2.1 to 2.3 s. It counts from the standby's sync, which is 0.6 s before the first display from which the simulator's meter counts.
+These figures count from the sync too:
+
+| Change | An owner's two cuts | A one-way cut | One cut with `standby_count = 1` |
+| --- | --- | --- | --- |
+| A member needs d, 0.3 s until its partner is overdue, and a round trip to a third post. | 2.1 s by that count | | 2.1 s |
+| From a one-way delay of 0.45 s, each member follows a post outside its group beforehand. The owner and the second standby send their commits to the members too. | 1.5 to 1.8 s | 2.3 s | 1.5 to 1.6 s |
+| A peer that does not hear the follower counts as cut, because it stops sending entries. | | 1.4 to 1.8 s | |
+
 A follower cannot tell a cut from a loss, and need not: a lost owner sends nothing that could be passed on. The subscription states the last entry that
 the follower has, so a source repeats nothing. Otherwise the loss of a busy owner would make its standby send a second of the log to every follower.
 
@@ -28,14 +37,14 @@ Delivering the commits was not enough: the late posts were members, and the gran
 
 **Tests.** `LagLimitTest.pathWithALongDelayIsCut`, which was an expected failure, and `ownerWithALongDelayIsCutFromBothStandbys`.
 
-**Cost.** About 4 bytes per active shard and follower, four times a second. `Subscribe` has two more fields, which 0.4.0 ignores.
+**Cost.** About 4 bytes per active shard and follower, four times a second. A member on a long path gets its shard's commits once more, but no entries. `Subscribe` has two more fields, which 0.4.0 ignores.
 
 ## Still open
 
 - **Two posts that move** receive nothing for 0.9 s. Their peers learn of the loss only from an acknowledgement after the outage, so the lag is at least 0.9 + 2 × 0.6 = 2.1 s.
-  Four seeds have 2.1 to 3.3 s; the longer ones need a second round of retransmissions. A blind retransmission to a peer that reports silence would meet the bound only for
+  Four seeds have 2.2 to 2.6 s, and 0.6 s more from the sync; the longer ones need a second round of retransmissions. A blind retransmission to a peer that reports silence would meet the bound only for
   outages of about this length, and was not built. `LagLimitTest.twoPostsWithALongDelayChangeAddresses` is an expected failure.
-- **With `standby_count = 1`,** an owner that is cut from its standby shows its last updates after 2.1 s: d, 0.3 s until the standby is overdue, and a round trip to a third post.
+- **A cut during the addition of a member** adds a hop to the one that the gate costs. Of 16 runs with seven posts, one had 2.02 s from the sync.
 
 ## An owner without both standbys stalled
 

@@ -22,5 +22,14 @@ which the other test of a takeover exempts these updates.
 ## Fix in 0.4.0
 
 In a [replica group](replica-groups.md) the first standby sends entries before they are saved, and each follower computes the
-commit from the notices. The expected failure now passes. An update whose notice was lost with its standby still waits for
+commit from the notices. The expected failure now passes. An update whose notice was lost with its standby still waited for
 the next epoch.
+
+## A notice that reached only some posts (R47)
+
+The owner announced its commit only if the first standby had failed. It now does so four times a second, and the second standby tells the other members. A notice that reached
+the owner, or a standby that survives, is thus known everywhere a hop later. The followers also get a lost owner's last entries with their commit, and a new first standby's notices before
+their subscriptions arrive; see [cut paths](bug-cut-path-delays-picture.md). After one kill among five geostationary posts, the longest lag of six seeds is 0.96 s.
+
+What remains is an update whose notice left for nobody. Only the lost standby has shown it, and no client has its result. One of six such kills with `standby_count = 1` had one, saved 4 ms before
+the kill and shown elsewhere after 4.6 s. That is the floor: 4.0 s until the next epoch saves, and one hop.

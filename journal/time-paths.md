@@ -8,12 +8,14 @@ A lag counts from the first post that shows an update. "Before" is `112a7c4d`.
 
 | Fault | Least time, and how it is counted | Before | After |
 | --- | --- | --- | --- |
-| A path is cut: longest lag | 0.6 s: one more hop through a third post | 3.7 to 6.6 s | 1.4 to 1.5 s |
-| An owner is cut from both standbys: longest lag | 1.5 s: a member misses a notice for 0.3 s, and asks a third post | 4.4 to 6.3 s | 1.4 to 1.5 s |
-| Two posts hear nothing for 0.9 s: longest lag | 2.1 s: the outage, an acknowledgement and the retransmission | 2.9 to 5.4 s | 2.1 to 3.3 s |
+| A path is cut: longest lag | 0.6 s: one more hop through a third post | 3.7 to 6.6 s | 1.3 s |
+| An owner is cut from both standbys: longest lag | The same | 4.4 to 6.3 s | 1.3 to 1.4 s |
+| Two posts hear nothing for 0.9 s: longest lag | 2.1 s: the outage, an acknowledgement and the retransmission | 2.9 to 5.4 s | 2.2 to 2.6 s |
 | One member is lost: stall | 2.4 s: d, a timeout of 0.6 s and one phase. The last standby's loss needs two phases: 3.3 s. | 3.3 s | 3.3 s |
 | Two members are lost at once, or one of a pair: stall | 3.9 s: overdue after 0.9 s, a copy, one phase, and the first entry | 4.0 s | 4.0 s |
 | The second member is lost 0.7 s after the first: stall from then | The same | 5.7 s | 4.0 to 4.8 s |
+
+What remains of a cut's lag is the search for the third post: an owner's entries are missed after 0.55 s, and requested in 1.2 s, but they left 0.6 s before they were saved.
 
 ## A cut between two standbys, before
 
