@@ -64,17 +64,23 @@ class StallLimitTest {
   /** The loss of the last standby needs a prepare phase, during which the first one is missed. */
   @Test
   void firstStandbyIsLostDuringTheVoteThatRemovesTheSecond() {
-    assertStallsWithinLimit(
-        1,
-        seed -> {
-          ScriptedCluster script = ScriptedCluster.createUniform(LONG_SATELLITE, 5, seed);
-          script.runForMillis(10_000);
-          script.members.get(2).crashProcess();
-          script.runForMillis(700);
-          script.standby.crashProcess();
-          return StallMeter.measureMaxStallMillis(
-              script.cluster, script.others.get(0), 8_000, shard -> shard == ScriptedCluster.SHARD);
-        });
+    assertStallsWithinLimit(1, seed -> measureLossOfBothStandbys(700, seed));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "second-loss-during-vote", message = "stall in ms")
+  void firstStandbyIsMissedJustAfterTheAcceptRequestsThatRemoveTheSecond() {
+    assertStallsWithinLimit(4, seed -> measureLossOfBothStandbys(1_200 + 15 * seed, seed));
+  }
+
+  private static long measureLossOfBothStandbys(long intervalMillis, long seed) {
+    ScriptedCluster script = ScriptedCluster.createUniform(LONG_SATELLITE, 5, seed);
+    script.runForMillis(10_000);
+    script.members.get(2).crashProcess();
+    script.runForMillis(intervalMillis);
+    script.standby.crashProcess();
+    return StallMeter.measureMaxStallMillis(
+        script.cluster, script.others.get(0), 8_000, shard -> shard == ScriptedCluster.SHARD);
   }
 
   /** Both ends of each cut propose. Two ballots that defeat each other would add a round trip. */
