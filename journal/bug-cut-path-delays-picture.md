@@ -51,3 +51,7 @@ Delivering the commits was not enough: the late posts were members, and the gran
 Both ends of each cut propose. The owner's prepare phase defeated the standby's first ballot. The standby then prepared again at once, and so defeated the owner's accept
 request by 30 ms. A rejected first ballot now waits a quarter of the retry interval, which lowered the stall from 4.8 to 3.6 s (`StallLimitTest.ownerIsCutFromBothStandbys`).
 Delaying the owner's prepare phase would also work, but costs every double loss 0.4 s.
+
+With other seeds, a first standby that is cut from both partners prepares 30 ms before the first ballot leaves, and proposes too late. The second standby then needs two more phases, and the
+stall is 4.6 s. Two of eight seeds had 6.3 s, for two further reasons. The owner took the vote back after 3 s, in the middle of those phases; it now gives a delegate that has prepared again one
+more round trip. And after that owner's rejection, the proposer ignored the quorum of acceptances that arrived 4 ms later. It now counts them, which by itself gave 5.2 s (`ProposerTest`).

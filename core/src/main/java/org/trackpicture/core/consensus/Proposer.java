@@ -283,12 +283,21 @@ public final class Proposer {
       Attempt attempt = attempts.get(voteState.register());
       if (attempt != null
           && attempt.request.instance() == voteState.instance()
-          && attempt.phase != Phase.BACKING_OFF
+          && (attempt.phase != Phase.BACKING_OFF || isAcceptance(attempt, voteState))
           && attempt.rosterVersion == message.rosterVersion()
           && attempt.rosterVersion == localPost.getRoster().version()) {
         onVote(attempt, new Incarnation(senderId, message.incarnations().voterNumber()), voteState);
       }
     }
+  }
+
+  /** One voter's rejection does not keep a quorum of the others from choosing the value. */
+  private static boolean isAcceptance(Attempt attempt, VoteState voteState) {
+    Ballot ballot = attempt.request.promised();
+    return attempt.request.accepted() != null
+        && voteState.promised().equals(ballot)
+        && voteState.accepted() != null
+        && voteState.accepted().ballot().equals(ballot);
   }
 
   private void onVote(Attempt attempt, Incarnation voter, VoteState voteState) {

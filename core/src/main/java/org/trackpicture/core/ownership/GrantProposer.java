@@ -221,9 +221,18 @@ final class GrantProposer {
         && clock.getMonotonicMillis() - ownProposalMillis > TimeBase.ROUND_TRIP_BOUND_MILLIS;
   }
 
+  /** A delegate whose first ballot was defeated needs a further phase, which a rival would undo. */
   boolean isDelegateOverdue() {
-    return delegate != null
-        && clock.getMonotonicMillis() - ownProposalMillis > TimeBase.VOTE_BOUND_MILLIS;
+    if (delegate == null) {
+      return false;
+    }
+    boolean isRetrying =
+        foreignProposal != null
+            && !foreignProposal.isDelegated()
+            && delegate.equals(getGrant().getBallotOwner())
+            && consensus.hasPrepared(delegate, getGrant());
+    return clock.getMonotonicMillis() - ownProposalMillis
+        > TimeBase.VOTE_BOUND_MILLIS + (isRetrying ? TimeBase.ROUND_TRIP_BOUND_MILLIS : 0);
   }
 
   /** Takes back a proposal of present members whose vote is still in its prepare phase. */

@@ -137,6 +137,17 @@ class ProposerTest {
   }
 
   @Test
+  void quorumOfAcceptancesDecidesAfterARejection() {
+    proposer.proposeDecree(createDecree(0), true);
+    VoteState request = takeRequest();
+
+    castVotes(createPromise(7, 4), 4);
+    castVotes(request, 1, 2, 3);
+
+    assertThat(decidedOwnerIds).containsExactly(0);
+  }
+
+  @Test
   void voteOfARestartedVoterDoesNotCount() {
     proposer.proposeDecree(createDecree(0), true);
     VoteState request = takeRequest();

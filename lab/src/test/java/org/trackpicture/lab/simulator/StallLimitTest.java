@@ -87,20 +87,29 @@ class StallLimitTest {
   @Test
   void ownerIsCutFromBothStandbys() {
     for (long seed = 1; seed <= 3; seed++) {
-      List<LinkClass> links = createLinks(LONG_SATELLITE, 5, 0);
-      links.addAll(Collections.nCopies(2, new LinkClass("distant radio", 256, 120, 0.03)));
-      LoadedCluster loaded = startCluster(links, 200, seed);
-      List<Integer> memberIds = loaded.cluster.getGrant(0).getMemberIds();
-      memberIds.stream()
-          .skip(1)
-          .forEach(id -> loaded.cluster.network.addCut(Cut.createBetween(memberIds.get(0), id)));
-      int ingressId =
-          IntStream.range(0, 5).filter(id -> !memberIds.contains(id)).findFirst().orElseThrow();
-
-      assertThat(measureStallMillis(loaded, ingressId, 12_000))
+      assertThat(measureCutFromBothStandbys(seed))
           .as("stall in ms with seed %d", seed)
           .isLessThan(4_200);
     }
+  }
+
+  /** With this seed, the cut post is also a first standby, and defeats that shard's first ballot. */
+  @Test
+  void delegateFinishesItsSecondBallot() {
+    assertThat(measureCutFromBothStandbys(6)).isLessThanOrEqualTo(Limits.TAKEOVER_MILLIS);
+  }
+
+  private static long measureCutFromBothStandbys(long seed) {
+    List<LinkClass> links = createLinks(LONG_SATELLITE, 5, 0);
+    links.addAll(Collections.nCopies(2, new LinkClass("distant radio", 256, 120, 0.03)));
+    LoadedCluster loaded = startCluster(links, 200, seed);
+    List<Integer> memberIds = loaded.cluster.getGrant(0).getMemberIds();
+    memberIds.stream()
+        .skip(1)
+        .forEach(id -> loaded.cluster.network.addCut(Cut.createBetween(memberIds.get(0), id)));
+    int ingressId =
+        IntStream.range(0, 5).filter(id -> !memberIds.contains(id)).findFirst().orElseThrow();
+    return measureStallMillis(loaded, ingressId, 12_000);
   }
 
   @Test
