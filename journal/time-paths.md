@@ -57,3 +57,28 @@ One run at the full load, seed 1, with 25 s of warm-up and the kill at 28 s. The
 The longest submit-to-shown time at fast posts was 11.7 s, and the longest saved-to-shown time 1.1 s. All 13 reports above 3.5 s reached Kestrel in the last 60 ms
 before its kill, and never left it. The sensors of `brigade` retry nothing, and the figure counts a lost report until its track's next one is shown. The maximum is thus
 the report period of the slowest track among those few, which is why it varies between 4 and 16 s. No update was late, and no post can shorten that time. The figure is unchanged.
+
+## `double-loss` on new seeds
+
+Simulated at a fifth of the load, with 25 s of warm-up and all four double losses compressed into 100 s. The new build is `0a78fc3d`, which also has other changes than these.
+
+| Seed | Build | Violations | Stall after the later kill | Failed attempts of healthy posts | Fast submit-to-shown p95; p99 | Fast saved-to-shown maximum |
+| --- | --- | --- | --- | --- | --- | --- |
+| 56101 | 0.4.0 | 0 | 2.88 s | 0.073% | 1.30; 2.01 s | 2.92 s |
+| 56101 | New | 0 | 2.90 s | 0.008% | 1.31; 2.01 s | 2.00 s |
+| 56102 | 0.4.0 | 0 | 3.09 s | 0.030% | 1.27; 1.90 s | 1.64 s |
+| 56102 | New | 0 | 2.76 s | 0.027% | 1.29; 1.93 s | 2.11 s |
+| 56103 | 0.4.0 | 2 | 6.99 s | 0.060% | 1.30; 2.17 s | 2.68 s |
+| 56103 | New | 0 | 3.40 s | 0.015% | 1.28; 2.08 s | 2.02 s |
+
+The percentiles are unchanged. The maxima of just over 2 s were not traced. One double loss at the full load (seed 7, with the first changes) had a stall of 3.2 s, a p95 of 1.37 s, a p99 of 2.16 s,
+and a saved-to-shown maximum of 1.67 s.
+
+## Cost
+
+`112a7c4d` without and with the changes of cut paths, [equal logs](equal-logs.md) and the withdrawn proposal. Simulated once each, with seed 2, a quarter of the load, and 75 s after 25 s of warm-up.
+
+| Scenario | Fast submit-to-shown p50 | Its p99 | Radio submit-to-shown p99 | Radio saved-to-shown p99 | Wire bits per update at a fast post | Longest stall |
+| --- | --- | --- | --- | --- | --- | --- |
+| `brigade` | 701, 700 ms | 1,070, 1,074 ms | 1,804, 1,691 ms | 1,210, 1,085 ms | 390, 392 | 1,865, 1,855 ms |
+| `field` | 702, 701 ms | 1,321, 1,319 ms | 1,323, 1,333 ms | 715, 750 ms | 588, 600 | 2,045, 2,160 ms |

@@ -280,7 +280,9 @@ public final class Consensus {
     return proposer.isPrepared(register) ? localPost.getIncarnation() : grant.getBallotOwner();
   }
 
-  /** Returns whether {@code post} has run the last prepare phase of the epoch after {@code grant}. */
+  /**
+   * Returns whether {@code post} has run the last prepare phase of the epoch after {@code grant}.
+   */
   public boolean hasPrepared(Incarnation post, Grant grant) {
     Ballot promised = voter.findPromise(Decree.getRegister(grant.shard()), grant.epoch() + 1);
     return promised != null && promised.round() > 0 && promised.proposer().equals(post);

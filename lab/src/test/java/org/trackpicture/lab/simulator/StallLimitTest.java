@@ -93,7 +93,9 @@ class StallLimitTest {
     }
   }
 
-  /** With this seed, the cut post is also a first standby, and defeats that shard's first ballot. */
+  /**
+   * With this seed, the cut post is also a first standby, and defeats that shard's first ballot.
+   */
   @Test
   void delegateFinishesItsSecondBallot() {
     assertThat(measureCutFromBothStandbys(6)).isLessThanOrEqualTo(Limits.TAKEOVER_MILLIS);
