@@ -36,7 +36,7 @@ The first run on real posts had 66% of its reports fail, and a stall of 72 s. Te
 heartbeats to lost posts, and the copies were large because they went to posts that had always been radios.
 
 **Fix, in part.** Takeovers now come first, copies are delta-coded, and each post refuses what exceeds its share of an owner's link. [The measurements](time-bearers.md) have each change, the attempts
-that failed and the costs. Shards still stall for 5 to 7 s against a target of 5, and some alerts fail.
+that failed and the costs. Shards still stall for 5 to 8.4 s against a target of 5, and some alerts fail.
 
 **Tried earlier without gain.** A radio that waits 1.5 s after a session reset before it names a backup. Formerly fast posts as the only candidates gained nothing until their downlinks had room.
 

@@ -55,15 +55,28 @@ Sending a shard's missed alerts at its subscription, before the seeding, showed 
 
 ## After
 
-With seed 3, half of the shards saved a report after 5.1 s, 90% after 5.8 s, and the last after 7.1 s. No shard stalled for over 2.8 s at the return.
-Of 260 alerts, 250 were saved, and the other ten were submitted in the first 2 s.
+| New seeds 56101, 56102, 56103 | 0.4.0 | Now |
+| --- | --- | --- |
+| A shard's longest stall in the jam, median | 27.2, 26.9, 26.8 s | 5.3, 5.4, 6.1 s |
+| 90% of the shards | Over 29 s, the end of the trace | 5.8, 5.5, 7.0 s |
+| The last shard | Over 29 s | 7.4, 6.0, 8.4 s |
+| The longest stall that begins around the return | 7.9, 6.1, 7.0 s | 3.5, 4.4, 4.0 s |
+| Alerts saved, of 260 | 20, 23, 30 | 253, 251, 242 |
+| Ordinary reports saved in the jam, thousands | 35, 45, 47 | 41, 44, 39 |
+| Ordinary reports that ended `unknown`, thousands | 143, 136, 119 | 11, 12, 16 |
+| The lab's `shard_stall_max_ms`, seed 56101 | 40.6 s | 18.1 s |
+| The lab's `failed_fraction`, seed 56101 | 0.63 | 0.61 |
 
-**What stands in the way.** The stalls are about 1.8 times the limit. Heron's and petrel's uplinks are full of vote rounds, repairs and heartbeats until their last grant, and
+The traced stalls count a saved report from any post. The lab's figure counts only the reports of healthy posts, which in the jam are the six radios, and it was still 11.7 s after the return.
+The links carry no more ordinary reports than before, so their failed fraction has hardly changed. Most failed alerts were submitted in the first 2 s, but seed 56103 lost seven later.
+The lab checked the history of seed 56101 only. It reported 87 unsubmitted values and nothing else. Those that it listed are the trace's own alerts, which bypass its record.
+
+**What stands in the way.** The stalls are 1.6 to 2.5 times the limit. Heron's and petrel's uplinks are full of vote rounds, repairs and heartbeats until their last grant, and
 each holds ordinary reports until then. Two surviving members in each group would remove the copies. That needs a geostationary member, at 0.5 s for each report at all other times.
 A request of the first 2 s has a deadline of 4.5 s, which can end before its shard's grant.
 
 A saved alert is shown at the other posts after 2 to 3 s in the median, but a tenth take 6 to 27 s, probably while their shard's stream is seeded.
-About a quarter of the refusals reach the client after more than 1.5 s, probably because one answer covers a whole batch.
+From 35 to 45% of the refusals reach the client after more than 1.5 s, probably because one answer covers a whole batch.
 
 **Costs.** Among these radios, heartbeats are half as frequent, so a further loss is detected after 1.6 s instead of 0.8. Ordinary reports are refused for up to 10 s while their post takes shards over.
 
