@@ -102,3 +102,18 @@ and needs a lock or a join before every read of the replica. A post with under a
 **Rejected: a prefetch in blocks of 64 states.** Half of the posts of the first run had it. In 14 profiles, applying took 0.24 to 0.37 of the protocol thread with it, and 0.24 to 0.36 without.
 
 **Not measured:** each change by itself, other than by its rows in the first profile; a third seed at each load; and `corps-federated`. The machine time was used up.
+
+## On one machine
+
+Five real posts on loopback carried 300,000 tracks and 150,000 reports/s, for 40 s after a warm-up of 30 s. One ran at half speed from the 15th second. The builds alternated, but other work kept the load average between 37 and 97, and
+it was lowest in the last run.
+
+| Seed | Build | The slow post's saved-to-shown p50; p99, s | Saved reports, % | Violations |
+| --- | --- | --- | --- | --- |
+| 56306 | `112a7c4d` | 11.2; 12.8 | 80 | 2 |
+| 56306 | `1ab165b3` | 1.0; 5.2 | 89 | 0 |
+| 56307 | `112a7c4d` | 1.3; 6.7 | 92 | 0 |
+| 56307 | `1ab165b3` | 0.03; 0.09 | 98 | 0 |
+
+In the simulator, `brigade` and a tenth of `field` have the same `result.json` with and without the changes to `core` (seed 56305, 40 s after the warm-up). Those single runs took 1.5 and 7% more processor time, on the same busy machine.
+`brigade` was not run on real processes for this change alone.
