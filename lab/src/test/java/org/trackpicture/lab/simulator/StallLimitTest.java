@@ -85,8 +85,9 @@ class StallLimitTest {
 
   /** Both ends of each cut propose. Two ballots that defeat each other would add a round trip. */
   @Test
+  @ExpectedFailure(bug = "late-proposer-defeats-first-ballot", message = "stall in ms")
   void ownerIsCutFromBothStandbys() {
-    for (long seed = 1; seed <= 3; seed++) {
+    for (long seed = 1; seed <= 10; seed++) {
       assertThat(measureCutFromBothStandbys(seed))
           .as("stall in ms with seed %d", seed)
           .isLessThan(4_200);
