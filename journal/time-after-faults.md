@@ -25,3 +25,25 @@ In `relay-loss`, half of the shards that lost a member saved again after 1.7 to 
 
 **The radios are last because they wait for their downlinks.** They compute a seventh of the time. A typical update takes about a second, but a fault adds traffic to a link that was nearly full, and the backlog
 then drains through the remaining tenth. In `radio-brigade` the links are half idle, and the tail is the time in which shards wait for votes and copies.
+
+## `double-loss` at `b66ee4b9`, beside the release
+
+24 real posts on a machine of 32 cores that ran nothing else, 150 s, alternating, with the seeds 56101, 56102 and 56103 in that order. This build has the first changes for radios, but not
+the later ones. The host withheld 24% of the processor time in the release's first run, and at most 1% in the others.
+
+| | `cff2d20a` | `b66ee4b9` | Target; floor |
+| --- | --- | --- | --- |
+| Saved to shown at the median radio, p50, s | 2.14, 0.62, 0.69 | 0.80, 0.68, 0.75 | ; 0.16 to 0.20 |
+| The same, p99 | 19.5, 3.7, 3.0 | 2.9, 4.1, 17.3 | |
+| The worst radio's p99 | 20.6, 20.9, 19.6 | **24.3, 21.5, 19.0** | 4 |
+| Its seconds with a p99 over 2 s | 126, 63, 88 | 91, 37, 64 | |
+| Watched tracks, p99 | 4.9, 6.4, 5.7 | **8.6, 7.4, 6.1** | 2 |
+| Submit to shown at the worst fast post, p99 | 4.2, 2.1, 2.3 | 2.4, 2.0, 2.5 | 3; 1.2 |
+| Longest stall since a loss, s | 9.3, 3.3, 3.7 | **7.3**, 3.3, 3.9 | 5 |
+| Violations | 1,455, 0, 0 | **2**, 0, 0 | 0 |
+| The worst radio's protocol thread computes, % | 15, 13, 13 | 14, 14, 13 | |
+| Its downlink is busy, % | 89, 90, 91 | 90, 90, 90 | |
+
+**The worst radio has not gained, and its watched tracks were later in all three runs.** The simulations of 10 posts that guided the changes gave 2.4 to 4.1 s, and one of 24 posts 6.0 s, so they omit the case that sets the figure.
+The longest delay was 27 to 34 s in every run, which is the time of a new stream after the loss of a relay and both backups. That is a guess: these runs' logs were not kept, and the kind of the two violations was not recorded.
+A trace of these seeds on real processes is the next step.
