@@ -54,3 +54,5 @@ The floor of this design is about 3.6 s: 1.4 s until the fall is measured, and a
 
 **Cost.** The plan returns a home shard after 12 to 25 s, and only if the link can carry its reports. At 10,000 reports/s among four posts it cannot, so the post
 forwards everything. It then accepted 48% of its reports, against over half before, so a degraded post may now forward with 65% of its uplink.
+
+After [the work on a radio's link](time-radio-link.md), the test has 3.4 s with seed 1, which is at that floor. The 2 s would need the fall to be known within a round trip.

@@ -38,3 +38,4 @@ Over seeds 1 to 3, with one and two standbys, the peak lag is 4.0 to 5.6 s at 1,
 **Still open.** The decision takes 2 to 5.5 s: on the full link the commits are late too, so the post applies too few updates to tell the rate from a first load.
 The subscription then waits a round trip in case the link is falling to a radio's rate, and appends that were queued for the post fill its link for up to 3 s.
 `LagLimitTest.narrowLinkCompactsInTime` is an expected failure.
+It has 5.7 s with seed 1 after [the work on a radio's link](time-radio-link.md), which did not touch this decision.

@@ -18,3 +18,5 @@ the promised 60 s.
 
 **Test.** `LagLimitTest.watchedTrackIsCurrentAfterARestartOfARadio`, an expected failure: 9.8 s, against 0.4 s after an outage of
 the same length.
+
+After [the work on a radio's link](time-radio-link.md) the test has 10.5 s. No further fix was tried: the API would need a form for a part of a shard.

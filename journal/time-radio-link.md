@@ -49,3 +49,52 @@ an outage of 30 s. So the load fits, and each second of the link that a fault ta
 
 **Not built.** When a home shard returns, the relay sends the radio's own waiting reports back to it, at the size of first reports: 14 to 18 kB. The relay could answer that
 the radio should try again, but today its answer is final. Such bursts are now only compressed. Results could shrink from 9 to about 5 bytes, which is 1% of the link.
+
+## After the changes
+
+The builds below also have that day's changes to relays, mirrors and routes. All runs are simulated. Only deferral ([drain-order.md](drain-order.md)) and the compression
+were measured by themselves; each other change has a test of its mechanism. In a cluster of 13 posts at full load, the copy's later start and the relay's quarter were among the
+changes that lowered a returning radio's watched p99 from 2.6 to 1.3 s. The p99 of all its tracks was 10.6 s before and 8.3 s after, because that cluster's radios own twice as much.
+
+`area-jamming`, seed 1, at full size for 66 s, with two jams of 22 and 42 s. The second standby's heartbeats were not yet rare beside a first standby that is no relay.
+
+| kB in 30 s | Least | No fault (10 s, times 3) | Others are cut off | Its own return | Its relay is lost |
+| --- | --- | --- | --- | --- | --- |
+| Picture | 590 | 720 | 709 | 683 | 693 |
+| Headers and acknowledgements | 42 | 63 | 81 | 87 | 90 |
+| Repairs and duplicates | 0 | 0 | 6 | 11 | 11 |
+| Requests and results | 30 | 39 | 41 | 79 | 56 |
+| Announcements, grants and votes, compressed (and before that) | 2 | 0 | 8 (19) | 18 (38) | 10 (22) |
+| Copies of its home shards | 0 | 0 | 0 | 19 | 0 |
+| Idle, or lost on the link | | 120 | 98 | 70 | 86 |
+| Saved-to-shown p99; watched, s | | | 2.0; 1.0 | 3.4; 1.4 | 3.3; 1.1 |
+
+Some requests are counted in both of their rows. The other returning radio had 4.0 s. One radio lost its relay twice within 22 s, before its new mirrors were ready. Its new dictionary made
+that **20.7 s**, and 7.6 s for watched tracks.
+
+New seeds, at a tenth of the load with padded frames, shortened to 130 s. The cells are the worst radio's saved-to-shown p99, for all and for watched tracks.
+
+| | 0.4.0 | `6d12904d` | Target |
+| --- | --- | --- | --- |
+| `area-jamming`, 56101 | 5.92; 2.68 s | **4.01**; 1.18 s | 4; 2 s |
+| `area-jamming`, 56102 | 0.58; 0.87 s | 0.85; 1.11 s | |
+| `area-jamming`, 56103 | 7.28; 2.04 s | 3.99; 1.32 s | |
+| `chaos`, 56101 | 5.29 s | **6.03 s** | 4 s |
+
+Seed 56102 says nothing: every jam is a partition, during which the figure exempts all posts, so under a second was measured. The others have 22 to 51 s per radio. In `chaos` every
+console has priority, so the two figures are one. Its whole 300 s with seed 1 gave 5.69 s before and **4.36 s** after, with frames padded 9.3 and 8.8 times.
+On 56101, the only new seed of `chaos` that was run, **the worst radio is worse than in 0.4.0**, while the median radio fell from 4.5 to 3.0 s.
+
+**What stands in the way.** A radio has 8 to 20% to spare, so a sweep absorbs about 2.3 s of lost link before updates miss 4 s, and no order of sending changes that much.
+
+- After a partition, the relay's catch-up can end up to 5 s after the radio has converged. In `chaos`, 0.2 to 1.1 s' worth of updates then wait for up to 14 s, against a budget of 1.2 s with seed 1.
+- The return of a radio's home shards still takes about a second of its link at 24 posts.
+- A lost dictionary costs 25 s.
+- On real machines a relay's long iterations leave the link idle. The pacer credits 250 ms of each. A real `double-loss` on `b66ee4b9` showed no gain at the worst radio: 19 to 24 s, against
+  20 to 21 s before.
+
+**The first load** is unchanged. One relay and radio at the load of `field` have a p99 of 37 s over the first 50 s. The first states take about 100 bits each, which is 28 s of the link, and
+the watched tracks' updates take another 4 s meanwhile.
+
+**Cost.** That relay and radio have a steady p99 of 1.33 s under `brigade`, against 1.37 s before. Under `field` they have 2.69 against 2.67 s in the last 10 s of the first load, and after the
+loss of a post with a pause of 1.5 s, 1.9 against 1.7 s' worth of updates over 2 s. Neither scenario was run whole.
