@@ -17,3 +17,8 @@ answers, the owner cannot know whether an alert is still on its way.
 report's position.
 
 **Cost.** In this order of arrival, the alert revives the track at the later of its own position and the last saved one, with its true time. The report's label still counts.
+
+## What remains (open)
+
+Without that excuse, seeds 200354 and 200717 fail at `aacea700`. In the first, a late alert is `superseded` by a tombstone, and an alert without a fix then revives the track at the late alert's position. The second was not traced.
+A request that itself makes the tombstone probably still moves the track. No fix was tried. `SimulationTest.revivedTrackShowsNoPositionOfASupersededAlert` is expected to fail, and depends on its seed.

@@ -31,6 +31,7 @@ import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
 
 /**
  * The cases that {@link TrackModelTest} leaves open: contradictions, feeds, validities and races.
@@ -402,6 +403,27 @@ class MergedIdsTest {
 
     assertThat(getAttributes(primaryId).operatorLabel()).isEqualTo("BANDIT");
     assertThat(getAttributes(aliasId).operatorLabel()).isNull();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "repeated-amendment-reaches-returned-alias",
+      message = "after the repetition")
+  void repeatedLateAmendmentChangesNoAliasThatHasReturned() {
+    reportBoth(AIRCRAFT);
+    mergeTracks();
+    Request delayed = createAmendment(primaryId, "BANDIT");
+    script.runForMillis(2_000);
+    submitDecision(aliasId, "");
+    submitRequest(new Request.Drop(aliasId, 0, script.workload.createOrigin()));
+    submitRequest(delayed);
+    script.runForMillis(6_000);
+    submitRequest(createReport(aliasId, AIRCRAFT));
+    String label = getAttributes(aliasId).operatorLabel();
+
+    submitRequest(delayed);
+
+    assertThat(getAttributes(aliasId).operatorLabel()).as("after the repetition").isEqualTo(label);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.testing.ExpectedFailure;
 
 final class SimulationTest {
   @Test
@@ -45,6 +46,12 @@ final class SimulationTest {
   @Test
   void startingPostWithAnUnverifiedClockShowsNoExpiredTrack() {
     assertThat(Simulation.runSeed(24_695, null).failure()).isNull();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "superseded-position-is-shown", message = "declared unapplied")
+  void revivedTrackShowsNoPositionOfASupersededAlert() {
+    assertThat(Simulation.runSeed(200_354, null).failure()).isNull();
   }
 
   @Test

@@ -102,6 +102,14 @@ class StallLimitTest {
     assertThat(measureCutFromBothStandbys(6)).isLessThanOrEqualTo(Limits.TAKEOVER_MILLIS);
   }
 
+  /** The open bug adds one round trip, and no more. */
+  @Test
+  void lateProposerDelaysTheTakeoverByOneRoundTrip() {
+    for (long seed = 1; seed <= 3; seed++) {
+      assertThat(measureCutFromBothStandbys(seed)).as("seed %d", seed).isLessThan(4_200 + 1_200);
+    }
+  }
+
   private static long measureCutFromBothStandbys(long seed) {
     List<LinkClass> links = createLinks(LONG_SATELLITE, 5, 0);
     links.addAll(Collections.nCopies(2, new LinkClass("distant radio", 256, 120, 0.03)));

@@ -22,12 +22,18 @@ class SuspendedPostTest {
       Machine machine = script.cluster.getMachine(0);
       suspendUnderLoad(machine);
       script.runForMillis(250);
-      long clusterMillis = ScriptedCluster.getStatus(machine).clusterTimeMillis();
-      isCorrected = Math.abs(clusterMillis - script.cluster.scheduler.getTrueWallMillis()) <= 1_000;
-      script.runForMillis(5_000);
+      isCorrected = hasCorrectTime(machine);
+      script.runForMillis(1_250);
+      assertThat(hasCorrectTime(machine)).as("corrected after 1.5 s with seed %d", seed).isTrue();
+      script.runForMillis(3_750);
     }
 
     assertThat(isCorrected).as("cluster time is corrected 250 ms after a resume").isTrue();
+  }
+
+  private boolean hasCorrectTime(Machine machine) {
+    long clusterMillis = ScriptedCluster.getStatus(machine).clusterTimeMillis();
+    return Math.abs(clusterMillis - script.cluster.scheduler.getTrueWallMillis()) <= 1_000;
   }
 
   /** The other members save without it, so its confirmations from before the suspension are old. */

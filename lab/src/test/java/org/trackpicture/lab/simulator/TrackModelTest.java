@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.trackpicture.testing.ExpectedFailure;
 
 /**
  * Compares three simulated posts with a {@link TrackModel} after each request of random histories,
@@ -31,7 +33,9 @@ class TrackModelTest {
 
   static IntStream getClusterSeeds() {
     int firstSeed = Integer.getInteger("model.first", 0);
-    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("model.clusters", 2));
+    return IntStream.concat(
+        IntStream.range(firstSeed, firstSeed + Integer.getInteger("model.clusters", 2)),
+        IntStream.of(107));
   }
 
   @ParameterizedTest
@@ -63,6 +67,12 @@ class TrackModelTest {
     for (int round = 0; round < ROUNDS_PER_PHASE; round++) {
       runRound(ModelledHistory::submitRandomRequest);
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "model-hides-shown-id", message = "seed 10395")
+  void postsShowNoIdThatTheModelHides() {
+    postsShowWhatTheModelShows(103);
   }
 
   private void createHistories(int seed, SplittableRandom random) {

@@ -131,11 +131,12 @@ class BacklogHoldTest {
     assertThat(takeFrame()).hasSize(2);
   }
 
-  @Test
-  void backlogOfAShortInterruptionIsNotDeferred() {
+  @ParameterizedTest
+  @EnumSource(names = {"WIDE", "ROUTINE"})
+  void backlogOfAShortInterruptionIsNotDeferred(Priority priority) {
     keepLinkIdle();
-    addChange(Priority.ROUTINE, 4_500);
-    addChange(Priority.ROUTINE, 1_400);
+    addChange(priority, 4_500);
+    addChange(priority, 1_400);
 
     assertThat(takeFrame()).hasSize(2);
   }

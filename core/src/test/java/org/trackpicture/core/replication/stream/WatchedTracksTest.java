@@ -26,6 +26,7 @@ import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** A radio that carries about 3,000 states a second, and whose first load never ends. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -136,6 +137,23 @@ class WatchedTracksTest {
       assertThat(radio.dissemination.getStatus().watchedLagMillis()).isLessThan(1_500);
       cluster.runFor(1_000);
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "early-relay-loss-lists-tracks", message = "listed tracks")
+  void relayChangeBeforeAMirrorIsReadyListsNoTracks() {
+    radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
+    showTracksInArea();
+
+    stopRelays(1);
+    saveOtherTracks();
+    cluster.saveReports("watched", 20);
+    cluster.runFor(5_000);
+
+    assertThat(radio.shownById.size()).isLessThan(30_000);
+    assertThat(getShownTracksInArea()).isEmpty();
+    assertThat(radio.dissemination.getStatus().watchedLagMillis()).isLessThan(1_500);
+    assertThat(radio.getCount(LISTED_COUNTER)).as("listed tracks").isZero();
   }
 
   @ParameterizedTest
