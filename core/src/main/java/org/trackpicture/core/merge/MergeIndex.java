@@ -65,7 +65,7 @@ public final class MergeIndex implements PictureListener {
       PictureListener listener,
       Function<String, @Nullable TrackState> findTrack) {
     this.clock = clock;
-    shownAlerts = new ShownAlerts(clusterTimeMillis);
+    shownAlerts = new ShownAlerts(clusterTimeMillis, new HashMap<>());
     this.listener = listener;
     this.findTrack = findTrack;
   }

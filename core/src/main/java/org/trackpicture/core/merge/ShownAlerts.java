@@ -3,7 +3,6 @@ package org.trackpicture.core.merge;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.trackpicture.core.facts.TrackView;
@@ -12,14 +11,16 @@ import org.trackpicture.core.track.TrackState;
 
 /**
  * Remembers since when a post shows each saved alert. Every attempt of an operator's drop thus
- * lists what was shown when it was decided, and nothing that has arrived since. One thread writes,
- * and any can read.
+ * lists what was shown when it was decided, and nothing that has arrived since.
  */
 public final class ShownAlerts {
   private final LongSupplier clusterTimeMillis;
-  private final Map<String, Map<ShownAlert, Long>> shownMillisByTrack = new ConcurrentHashMap<>();
+  private final Map<String, Map<ShownAlert, Long>> shownMillisByTrack;
 
-  public ShownAlerts(LongSupplier clusterTimeMillis) {
+  /** If the empty {@code shownMillisByTrack} is a concurrent map, other threads can read. */
+  public ShownAlerts(
+      LongSupplier clusterTimeMillis, Map<String, Map<ShownAlert, Long>> shownMillisByTrack) {
+    this.shownMillisByTrack = shownMillisByTrack;
     this.clusterTimeMillis = clusterTimeMillis;
   }
 

@@ -22,7 +22,8 @@ public final class MarkedTracks {
   /** The tracks of the stored picture that the live one still lacks. */
   private final Map<String, TrackState> storedTracksById = new ConcurrentHashMap<>();
 
-  private final ShownAlerts shownAlerts = new ShownAlerts(() -> this.changedAtMillis);
+  private final ShownAlerts shownAlerts =
+      new ShownAlerts(() -> this.changedAtMillis, new ConcurrentHashMap<>());
   private long changedAtMillis;
 
   /** Returns null for a track that has neither mark. */
