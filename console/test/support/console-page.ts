@@ -61,35 +61,38 @@ export class ConsolePage {
     });
   }
 
+  /**
+   * Chromium aborts its requests when another lab adds or removes a network interface. Each attempt
+   * has a new tab, because the error page of an aborted navigation can interrupt the next one.
+   */
   static async open(browser: Browser, url: string): Promise<ConsolePage> {
-    const consolePage = new ConsolePage(await createPage(browser));
-    await consolePage.page.addInitScript(`{
+    for (let attemptCount = 1; ; attemptCount++) {
+      const consolePage = new ConsolePage(await createPage(browser));
+      const abortedUrls = await consolePage.loadPage(url);
+      if (abortedUrls.length === 0) return consolePage;
+      assert.ok(attemptCount < MAX_LOAD_ATTEMPT_COUNT, `aborted: ${abortedUrls.join()}`);
+      await consolePage.page.close();
+    }
+  }
+
+  /** Returns the URLs whose requests a change of the network has aborted. */
+  private async loadPage(url: string): Promise<string[]> {
+    await this.page.addInitScript(`{
       const RealDate = Date;
       globalThis.Date = class extends RealDate {
         constructor(...values) { super(...(values.length ? values : [Date.now()])); }
         static now() { return RealDate.now() + 3 * 365 * 86400000; }
       };
     }`);
-    await consolePage.loadPage(url);
-    return consolePage;
-  }
-
-  /** Chromium aborts its requests when another lab adds or removes a network interface. */
-  private async loadPage(url: string): Promise<void> {
     const abortedUrls: string[] = [];
     this.page.on("requestfailed", (request) => {
       if (request.failure()?.errorText === NETWORK_CHANGE_ERROR) abortedUrls.push(request.url());
     });
-    for (let attemptCount = 1; ; attemptCount++) {
-      await this.page.goto(url).catch((error: unknown) => {
-        if (!String(error).includes(NETWORK_CHANGE_ERROR)) throw error;
-        abortedUrls.push(url);
-      });
-      if (abortedUrls.length === 0) return;
-      assert.ok(attemptCount < MAX_LOAD_ATTEMPT_COUNT, `aborted: ${abortedUrls.join()}`);
-      await this.page.goto("about:blank");
-      abortedUrls.length = 0;
-    }
+    await this.page.goto(url).catch((error: unknown) => {
+      if (!String(error).includes(NETWORK_CHANGE_ERROR)) throw error;
+      abortedUrls.push(url);
+    });
+    return abortedUrls;
   }
 
   async getText(selector: string): Promise<string> {
