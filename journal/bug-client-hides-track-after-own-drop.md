@@ -9,13 +9,16 @@ streams omitted the track until its next version.
 version of the live state.
 
 **Fix.** A live state at the result's version or above ends the client's own drop, if it is of the result's epoch. Only a
-later epoch can have lost a saved drop, so the rule of `Drop.precedesTrack` still applies there. A flag in the result
-would be exact, but needs other bytes between posts.
+later epoch can have lost a saved drop, so the rule of `Drop.precedesTrack` still applies there.
 
 **Test.** `ReadFailoverTest.trackThatOutlivesAnOwn*`, and `ClientConvergenceIT`.
 
 **Cost.** None.
 
-**Open.** At a post that has yet to receive the drop's version, the client still omits the track. The result and the older state are the
-same whether the drop has ended the track or not, and showing that state would revive every dropped track at a lagging post. A fix needs
-the flag in the result. `ReadFailoverTest.trackThatOutlivesAnOwnDropIsShownByAPostThatLacksTheDrop` is expected to fail.
+**The rest.** At a post that had yet to receive the drop's version, the client still omitted the track. The result and the older state were
+the same whether the drop had ended the track or not, and showing that state would revive every dropped track at a lagging post. The owner now
+states it: a saved drop that leaves its track live has `position_applied: false`, and the client does not record it. A new flag was rejected,
+because this one already travels between posts and is stored with an idempotency key, so no byte changes. A TAK client whose deletion has
+such a result also gets the track again. With an owner of 0.4.0, only the first fix applies.
+`AlertEndingsTest.resultOfADropStatesWhetherItsTrackIsLive` and `ReadFailoverTest.trackThatOutlivesAnOwnDropIsShownByAPostThatLacksTheDrop`
+show it. The second test's result has gained the member.

@@ -90,8 +90,8 @@ final class ReadHistory {
     }
 
     /**
-     * A saved drop leaves a track live that has a later report or another alert, and the result
-     * then has the live state's version. Only a later epoch can have lost a saved drop.
+     * An owner of 0.4.0 does not state that a saved drop has left its track live. The result then
+     * has the live state's version. Only a later epoch can have lost a saved drop.
      */
     private boolean outlivesOwnDrop(Track received, Drop ownDrop) {
       return received.version() >= ownDrop.version()
@@ -132,7 +132,8 @@ final class ReadHistory {
 
   /** Records the {@code result} of this client's own drop of {@code trackId}, and returns it. */
   synchronized SubmitResult recordDrop(String trackId, SubmitResult result) {
-    if (result.status() == SubmitResult.Status.SAVED) {
+    if (result.status() == SubmitResult.Status.SAVED
+        && !Boolean.FALSE.equals(result.positionApplied())) {
       long nowMillis = MonotonicClock.getNowMillis();
       renewRead(Objects.requireNonNullElse(result.mergedInto(), trackId), nowMillis)
           .addDrop(new Drop(result.version(), result.decidedAt(), false), null, result.epoch());

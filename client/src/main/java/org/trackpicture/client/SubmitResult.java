@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param savedAt Unix milliseconds
  * @param decidedAt the decision time of an amendment or a drop, in Unix milliseconds of cluster
  *     time
- * @param positionApplied false if only the identity or the alert of a saved report was applied
+ * @param positionApplied false if only the identity or the alert of a saved report was applied, or
+ *     if a saved drop has left its track live
  * @param historyId the history in which the result holds; a restore or a forced roster can void it
  * @param mergedInto the track that has taken a request for its alias, and has the {@code version}
  */

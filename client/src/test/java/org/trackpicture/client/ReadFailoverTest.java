@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** The client moves to the cut-off post when the current one has no answer left. */
 @Timeout(60)
@@ -161,9 +160,9 @@ class ReadFailoverTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "client-hides-track-after-own-drop", message = "the surviving track")
   void trackThatOutlivesAnOwnDropIsShownByAPostThatLacksTheDrop() throws IOException {
-    currentPost.addAnswer(200, "{'status':'saved','version':3,'epoch':1,'decided_at':9000}");
+    currentPost.addAnswer(
+        200, "{'status':'saved','version':3,'epoch':1,'decided_at':9000,'position_applied':false}");
     client.dropTrack("a");
     // The drop's post had not shown this alert, so version 3 is live.
     currentPost.addAnswer(200, "{'track_id':'a','version':2,'epoch':1,'alert':true}");

@@ -245,9 +245,17 @@ public final class Sequencer {
         && state.attributes().view().equals(held.attributes().view())) {
       return state.toSuperseded();
     }
-    return report == null || AccuracyRounding.canRoundTo(report, state.observation(), precision)
-        ? saved
-        : saved.withoutPosition();
+    return omitsPosition(request, report, state, precision) ? saved.withoutPosition() : saved;
+  }
+
+  /**
+   * Returns {@link Result.Saved#omitsPosition} for {@code request}, which has made {@code state}.
+   */
+  public static boolean omitsPosition(
+      Request request, Request.@Nullable Report report, TrackState state, Precision precision) {
+    return report == null
+        ? request.isDrop() && !state.dropped()
+        : !AccuracyRounding.canRoundTo(report, state.observation(), precision);
   }
 
   private static long getEnteredAtMillis(Request request) {

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.facts.ShardRecord;
 import org.trackpicture.core.host.TimeBase;
-import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -114,9 +114,7 @@ final class RecentUpdates {
                 request instanceof Request.ManualEntry manual
                     ? manual.report()
                     : request instanceof Request.Report report ? report : null;
-            boolean omitsPosition =
-                located != null
-                    && !AccuracyRounding.canRoundTo(located, state.observation(), precision);
+            boolean omitsPosition = Sequencer.omitsPosition(request, located, state, precision);
             Result.Saved saved = state.toSaved().withTime(entry.savedAtMillis);
             results.putIfAbsent(request, omitsPosition ? saved.withoutPosition() : saved);
             // A later report that rounds to the same state has the same time, and was superseded.

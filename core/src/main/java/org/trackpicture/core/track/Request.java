@@ -30,6 +30,11 @@ public sealed interface Request {
 
   String trackId();
 
+  /** Returns whether this is an operator's or a source's drop. */
+  default boolean isDrop() {
+    return this instanceof Drop || (this instanceof Withdrawal withdrawal && withdrawal.drops());
+  }
+
   /** Returns a hash that is equal at every post. The text of a request has all of its values. */
   default long computeHash() {
     return Hashes.hashText(toString());

@@ -30,7 +30,8 @@ public sealed interface Result {
   /**
    * The update is on the owner's and the standby's disks.
    *
-   * @param omitsPosition whether only the description of a report was applied
+   * @param omitsPosition whether only the description of a report was applied, or a drop has left
+   *     the track live
    * @param firstDecidedAtMillis the time of the first attempt if this one repeats its key, or 0
    */
   record Saved(

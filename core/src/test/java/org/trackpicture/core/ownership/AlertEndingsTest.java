@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.ClusterVersions;
@@ -37,6 +38,21 @@ class AlertEndingsTest extends SequencedTrack {
 
     assertThat(getAttributes().alerts()).extracting(Alert::source).containsExactly("beacon");
     assertThat(getAttributes().alerts()).extracting(Alert::detail).containsExactly(ALERT_DETAIL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false, true", "10, true, true", "30, false, false", "30, true, false"})
+  void resultOfADropStatesWhetherItsTrackIsLive(int seconds, boolean isOfSource, boolean isLive) {
+    submitRequest(createReport(1));
+    submitRequest(createAlert(20, SENSOR));
+
+    Result result =
+        submitRequest(isOfSource ? createWithdrawal(seconds, SENSOR, true) : createDrop(seconds));
+
+    assertThat(getState().dropped()).isEqualTo(!isLive);
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            Result.Saved.class, saved -> assertThat(saved.omitsPosition()).isEqualTo(isLive));
   }
 
   @Test

@@ -18,6 +18,14 @@ class RetriedDescriptionTest extends SequencedTrack {
   private long monotonicMillis;
 
   @Test
+  void copyOfADropLearnsThatItsTrackIsLive() {
+    Request drop = createDrop(10);
+    sequenceBatch(1, createReport(1), createAlert(20, SENSOR), drop);
+
+    assertThat(findResults(1, drop).get(drop).omitsPosition()).isTrue();
+  }
+
+  @Test
   void copyIsNotCreditedWithAVersionThatOnlyInheritsItsDescription() {
     Request report = createCoarseReport(2, Affiliation.HOSTILE);
     sequenceBatch(1, createReport(1), report);
