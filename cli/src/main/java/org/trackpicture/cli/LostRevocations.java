@@ -38,7 +38,6 @@ final class LostRevocations {
                 + ErrorMessages.describeError(exception),
             exception);
       }
-      directory.removePendingRevocation(revocation);
     }
   }
 

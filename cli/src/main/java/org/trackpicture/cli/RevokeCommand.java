@@ -7,8 +7,11 @@ import java.security.GeneralSecurityException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.trackpicture.client.TrackPictureClient;
 import org.trackpicture.server.config.Authority;
+import org.trackpicture.server.config.ClusterDirectory;
 import org.trackpicture.server.config.ConfigException;
+import org.trackpicture.server.config.Revocation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,7 +67,16 @@ final class RevokeCommand implements Callable<Integer> {
     } else if (directory != null) {
       body.put("signature", Authority.loadDirectory(directory).signRevocation(name).signature());
     }
-    RosterClient.changeRoster(connection, connection.createAdminClient(), "revoke", body);
+    TrackPictureClient client = connection.createAdminClient();
+    System.out.println(client.executeAdminCommand("revoke", body));
+    if (directory != null) {
+      // The roster lacks it without a quorum, and a revoked token or post cannot supply the roster.
+      new ClusterDirectory(directory)
+          .addPendingRevocation(
+              new Revocation(
+                  kind == Kind.POST ? Revocation.Kind.POST : Revocation.Kind.CREDENTIAL, name));
+    }
+    RosterClient.tryUpdateBundles(connection, client);
     if (kind != Kind.POST && directory == null) {
       System.out.println(
           "Posts do not know the issued names, so check the spelling of " + name + ".");

@@ -62,6 +62,12 @@ final class RosterClient {
       ConnectionOptions connection, TrackPictureClient client, String command, Map<String, ?> body)
       throws IOException, GeneralSecurityException {
     System.out.println(client.executeAdminCommand(command, body));
+    tryUpdateBundles(connection, client);
+  }
+
+  /** Updates the directory of {@code init}, if there is one, and prints a warning on a failure. */
+  static void tryUpdateBundles(ConnectionOptions connection, TrackPictureClient client)
+      throws GeneralSecurityException {
     Path directory = connection.findAuthorityDirectory();
     if (directory != null) {
       try {

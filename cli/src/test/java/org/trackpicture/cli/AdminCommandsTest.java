@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Federate;
@@ -249,8 +250,27 @@ class AdminCommandsTest {
 
     second.isConnected = true;
     assertThat(runCommand("admin update-bundles")).isZero();
+    roster = roster.withMembers(1, roster.posts(), List.of("laptop"));
     assertThat(runCommand("admin update-bundles")).isZero();
     assertThat(second.commandBodies).containsExactly("{\"credential\":\"laptop\"}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"token viewer, credential, viewer", "post kestrel, post, kestrel"})
+  void revocationIsRepeatedUntilARosterHasIt(String arguments, String key, String name) {
+    first.isConnected = false;
+    assertThat(runCommand("admin revoke " + arguments)).isZero();
+    second.commandBodies.clear();
+
+    assertThat(runCommand("admin update-bundles")).isZero();
+    assertThat(runCommand("admin update-bundles")).isZero();
+    roster =
+        roster.withMembers(
+            1, List.of(roster.getPost(0).toRetired(), roster.getPost(1)), List.of("viewer"));
+    assertThat(runCommand("admin update-bundles")).isZero();
+
+    String expectedBody = "{\"%s\":\"%s\"}".formatted(key, name);
+    assertThat(second.commandBodies).containsExactly(expectedBody, expectedBody);
   }
 
   @Test

@@ -240,7 +240,7 @@ public final class ClusterDirectory {
             + " were members");
   }
 
-  /** Returns the revocations that an earlier roster had, and that the cluster can lack. */
+  /** Returns the recorded revocations that the cluster's roster can lack. */
   public List<Revocation> readPendingRevocations() throws IOException {
     Path file = path.resolve(PENDING_REVOCATIONS_FILE_NAME);
     return Files.exists(file)
@@ -248,9 +248,11 @@ public final class ClusterDirectory {
         : List.of();
   }
 
-  public void removePendingRevocation(Revocation revocation) throws IOException {
-    writePendingRevocations(
-        readPendingRevocations().stream().filter(other -> !other.equals(revocation)).toList());
+  /** Records {@code revocation} until {@link #updateMembers} gets a roster that has it. */
+  public void addPendingRevocation(Revocation revocation) throws IOException {
+    Set<Revocation> pending = new LinkedHashSet<>(readPendingRevocations());
+    pending.add(revocation);
+    writePendingRevocations(pending);
   }
 
   private void writePendingRevocations(Collection<Revocation> revocations) throws IOException {
