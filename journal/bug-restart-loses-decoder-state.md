@@ -1,14 +1,29 @@
-# A restart loses what a feed's decoder knows about a track (open)
+# A restart loses what a feed's decoder knows about a track
 
 **Found by** an independent test of the outbox and federation, whose random histories compare a restarted, cut-off post with a connected one.
 
-**How it shows.** Of 360 histories, six lost a squawk or an AIS name that had arrived before the restart, until the transponder repeated it. In four, the
-feed's ordinary squawk or status after the restart ended no emergency, because an officer had entered another one for that track.
+**How it showed.** Of 360 histories, six lost a squawk or an AIS name that had arrived before the restart, until the transponder repeated it. In four, the
+feed's ordinary squawk or status after the restart ended no emergency.
 
-**Cause.** A decoder keeps a value for the track's next position only in memory. After a restart it looks for its own signal in the track's view, which
-shows one emergency, and so not an earlier one of another source.
+**Causes.**
 
-**What remains to try.** No fix was attempted, for lack of time. `FeedInputHandler.findShownEmergency` could read every source's live alerts. The cached
-values need a file, or a request that an owner keeps without a position.
+- A decoder kept its values, its signals and the objects behind ASTERIX track numbers only in memory. So a second aircraft could also take the address of one in distress.
+- After a restart it looked for its own signal in the track's view, which shows one emergency. `POST /v1/reports` did the same.
+- A post that has crashed and is cut off can lack the track altogether.
+- A message that raised a signal did not look at all, so an emergency flag replaced "Squawk 7700", and the next cleared flag ended it.
 
-**Tests.** `FeedRestartTest.squawkReachesTheNextPosition` and `ordinarySquawkEndsASignalThatAnotherSendersEmergencyHides`, which are expected to fail.
+**Fix.** `PersistentDecoder` writes each feed's state to `feed-NAME.PROTOCOL` in the data directory, and reads it at the start. `LiveSignal` finds a source's signal
+among all live alerts, which also works after the loss of the disk. A version now carries a hidden live alert's detail if it has at most 80 characters.
+
+A stored signal can have ended while the post was down. If it has been silent for two minutes and the picture lacks it, its denial therefore ends only the feed's
+own alert. For the same reason, the first record after a restart never declares a track number as reused; the owner judges that, as before.
+
+**What failed.** Reading the live alerts alone found the hidden alert, but not its detail, without which an ordinary squawk could end "downed".
+
+**Rejected.** A request that an owner keeps without a position needs a new format, and a cut-off post cannot read it back. Storing every name that was ever heard
+would rewrite megabytes for each new vessel, so only names that no position has carried are stored.
+
+**Tests.** `FeedRestartTest`, `PersistentDecoderTest`, `AsterixRestartTest`, `FeedServerTest.restartedFeedReadsTheStateOfItsDecoder` and
+`SignalEndingsApiTest.ordinarySquawkEndsASignalThatAnotherSourcesEmergencyHides`.
+
+**Cost.** A busy feed syncs one file a second, and less often above 256 KB, so a crash loses at least its last second. A version grows by up to 80 bytes per hidden alert.

@@ -13,6 +13,9 @@ import org.trackpicture.core.track.TrackState;
  * change of its view, so every post can derive a lower bound, and an ordinary update costs no bits.
  */
 public final class TrackVersions {
+  /** A feed tells its transponder's signal by its short detail, even if another alert hides it. */
+  private static final int MAX_HIDDEN_DETAIL_LENGTH = 80;
+
   private TrackVersions() {}
 
   /**
@@ -119,7 +122,12 @@ public final class TrackVersions {
                         event, liveAlerts.contains(event) ? liveAlerts : events));
     TrackFacts brief =
         newest.mapEvents(
-            event -> FactLimits.needsDetail(event, events, view) ? event : event.withDetail(""));
+            event ->
+                FactLimits.needsDetail(event, events, view)
+                        || (liveAlerts.contains(event)
+                            && event.content().detail().length() <= MAX_HIDDEN_DETAIL_LENGTH)
+                    ? event
+                    : event.withDetail(""));
     return StoredFacts.fromFacts(
         TrackView.computeView(brief, settings).equals(view)
                 && liveAlerts.containsAll(new AlertOrder(newest).getLiveAlerts())

@@ -6,18 +6,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.server.fanout.MarkedTracks;
 import org.trackpicture.server.report.Distress;
+import org.trackpicture.server.report.LiveSignal;
 import org.trackpicture.server.report.SensorReport;
 
 /** Ends each distress signal of one source that a record of one request denies. */
 final class SignalEndings {
-  private record Signal(Distress distress, long statedAtMillis) {}
-
   /** A record that raises {@code distress}, or if that is null, can deny a signal. */
   private record Statement(
       int index,
@@ -31,7 +29,7 @@ final class SignalEndings {
   private final String source;
 
   /** What the picture showed before the request, for each track of {@link #statements}. */
-  private final Map<String, @Nullable Signal> shownSignalsByTrack = new HashMap<>();
+  private final Map<String, @Nullable LiveSignal> shownSignalsByTrack = new HashMap<>();
 
   private final List<Statement> statements = new ArrayList<>();
 
@@ -51,7 +49,7 @@ final class SignalEndings {
     }
     String trackId = report.trackId();
     if (!shownSignalsByTrack.containsKey(trackId)) {
-      Signal shown = findShownSignal(trackId);
+      LiveSignal shown = LiveSignal.findSignal(markedTracks.getAttributes(trackId), source);
       if (shown == null && stated == null) {
         return;
       }
@@ -65,33 +63,23 @@ final class SignalEndings {
     return !statements.isEmpty();
   }
 
-  private @Nullable Signal findShownSignal(String trackId) {
-    for (Alert alert : markedTracks.getAttributes(trackId).alerts()) {
-      Distress distress = Distress.fromDetail(alert.detail());
-      if (distress != null && alert.source().equals(source)) {
-        return new Signal(distress, alert.statedAtMillis());
-      }
-    }
-    return null;
-  }
-
   /**
    * Returns the cancellations by the index of their record. The records that {@code results} refuse
    * neither raise nor deny a signal.
    */
   Map<Integer, Request> getCancellations(List<Result> results) {
-    Map<String, @Nullable Signal> signalsByTrack = new HashMap<>(shownSignalsByTrack);
+    Map<String, @Nullable LiveSignal> signalsByTrack = new HashMap<>(shownSignalsByTrack);
     Map<Integer, Request> cancellationsByIndex = new TreeMap<>();
     for (Statement statement : statements) {
       String trackId = statement.trackId();
       long timeMillis = statement.timeMillis();
-      Signal signal = signalsByTrack.get(trackId);
+      LiveSignal signal = signalsByTrack.get(trackId);
       if (results.get(statement.index()) instanceof Result.Refused
           || (signal != null && timeMillis <= signal.statedAtMillis())) {
         continue;
       }
       if (statement.distress() != null) {
-        signalsByTrack.put(trackId, new Signal(statement.distress(), timeMillis));
+        signalsByTrack.put(trackId, new LiveSignal(statement.distress(), timeMillis));
       } else if (signal != null
           && (signal.distress().isSquawk() ? statement.hasSquawk() : statement.hasState())) {
         signalsByTrack.remove(trackId);

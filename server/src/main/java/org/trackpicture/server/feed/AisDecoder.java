@@ -6,6 +6,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.wire.RecordCodec;
 import org.trackpicture.server.feed.RepeatDetector.Cadence;
 import org.trackpicture.server.feed.SensedTracks.SensedTrack;
 import org.trackpicture.server.report.Distress;
@@ -40,6 +41,9 @@ final class AisDecoder extends FeedDecoder {
    */
   private static final long PRECISE_POSITION_MILLIS = 60_000;
 
+  record StoredState(
+      List<SensedTracks.StoredTrack> tracks, List<DistressSignals.StoredSignal> signals) {}
+
   private final AisReassembler reassembler = new AisReassembler();
 
   private final NmeaClocks clocks = new NmeaClocks();
@@ -55,6 +59,18 @@ final class AisDecoder extends FeedDecoder {
   @Override
   public long getCachedLabelMillis(String trackId) {
     return tracks.getTrack(trackId).labelMillis;
+  }
+
+  @Override
+  public Record copyState(long minTimeMillis) {
+    return new StoredState(tracks.copyTracks(minTimeMillis), signals.copySignals(minTimeMillis));
+  }
+
+  @Override
+  public void restoreState(byte[] bytes) {
+    StoredState state = RecordCodec.decode(bytes, StoredState.class);
+    state.tracks().forEach(tracks::restoreTrack);
+    state.signals().forEach(signals::restoreSignal);
   }
 
   @Override
@@ -148,6 +164,7 @@ final class AisDecoder extends FeedDecoder {
       sink.onEvent("ignored");
     } else {
       track.preciseAtMillis = position.isCoarse() ? track.preciseAtMillis : time.millis();
+      track.isNamePending = false;
       sink.onReport(report, time.isStated());
     }
   }

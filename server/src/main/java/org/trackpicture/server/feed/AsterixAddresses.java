@@ -1,5 +1,6 @@
 package org.trackpicture.server.feed;
 
+import java.util.Collection;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.collection.LruMap;
@@ -60,6 +61,20 @@ final class AsterixAddresses {
       lastHoldersByAddress.put(addressId, object);
     }
     return true;
+  }
+
+  /** Returns each sensor's holders, among which are plots and objects whose numbers are reused. */
+  Collection<AsterixObject> getHolders() {
+    return holdersBySensor.values();
+  }
+
+  /** Call it in the order of the holders' last records. */
+  void restoreHolder(AsterixObject holder) {
+    String addressId = holder.addressId;
+    if (addressId != null) {
+      holdersBySensor.put(new SensorAddress(holder.sensorName, addressId), holder);
+      lastHoldersByAddress.put(addressId, holder);
+    }
   }
 
   private static @Nullable AsterixObject selectHolder(@Nullable AsterixObject object) {

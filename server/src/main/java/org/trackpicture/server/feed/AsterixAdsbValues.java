@@ -8,7 +8,11 @@ import org.trackpicture.server.feed.SensedTracks.SensedTrack;
  * message, and a message has either a position, a velocity, a callsign or a squawk.
  */
 final class AsterixAdsbValues {
-  private final SensedTracks tracks = new SensedTracks();
+  private final SensedTracks tracks;
+
+  AsterixAdsbValues(SensedTracks tracks) {
+    this.tracks = tracks;
+  }
 
   void completeTarget(SensorTarget sensed, String trackId, FeedSink sink) {
     AsterixTarget target = sensed.target();
@@ -21,6 +25,7 @@ final class AsterixAdsbValues {
     } else {
       tracks.reportName(trackId, target.callsign, OptionalLong.of(timeMillis), timeMillis, sink);
     }
+    track.isNamePending &= !target.hasPosition();
     if (target.squawk == null) {
       target.squawk = track.getSquawk(timeMillis);
     } else {

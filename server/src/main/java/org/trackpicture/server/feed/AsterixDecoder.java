@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.trackpicture.core.wire.RecordCodec;
 import org.trackpicture.server.report.InvalidReportException;
 
 /** Decodes the ASTERIX data blocks of CAT021, CAT034, CAT048 and CAT062. */
@@ -88,6 +89,16 @@ public final class AsterixDecoder implements FrameDecoder {
   @Override
   public void finishInput(FeedSink sink) {
     discardWaitingRecords(Long.MAX_VALUE, sink);
+  }
+
+  @Override
+  public Record copyState(long minTimeMillis) {
+    return tracks.copyState(minTimeMillis);
+  }
+
+  @Override
+  public void restoreState(byte[] bytes) {
+    tracks.restoreState(RecordCodec.decode(bytes, AsterixTracks.StoredState.class));
   }
 
   private static boolean isPadding(ByteBuf frame, int offset) {

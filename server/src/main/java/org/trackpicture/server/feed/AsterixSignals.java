@@ -2,6 +2,7 @@ package org.trackpicture.server.feed;
 
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,15 @@ final class AsterixSignals {
       return Collections.min(distressByField.values());
     }
   }
+
+  /** {@code formerId} is that of {@link Signal#former}. */
+  record StoredFields(
+      String trackId,
+      Map<SignalField, Distress> distressByField,
+      long heardAtMillis,
+      @Nullable String formerId) {}
+
+  record StoredState(List<StoredFields> fields, List<DistressSignals.StoredSignal> signals) {}
 
   private final DistressSignals signals = new DistressSignals();
   private final Map<String, Signal> signalsByTrack = new LruMap<>(MAX_TRACK_COUNT);
@@ -100,7 +110,38 @@ final class AsterixSignals {
         trackId, held.getDistress(), description, sensed.timeMillis(), sensed.isDated(), sink);
   }
 
-  /** After a restart, only the kind of the shown signal tells its field. */
+  StoredState copyState(long minTimeMillis) {
+    return new StoredState(
+        signalsByTrack.values().stream()
+            .filter(signal -> signal.heardAtMillis() >= minTimeMillis)
+            .map(
+                signal ->
+                    new StoredFields(
+                        signal.trackId(),
+                        signal.distressByField(),
+                        signal.heardAtMillis(),
+                        signal.former() == null ? null : signal.former().trackId()))
+            .toList(),
+        signals.copySignals(minTimeMillis));
+  }
+
+  void restoreState(StoredState state) {
+    state.signals().forEach(signals::restoreSignal);
+    state.fields().forEach(stored -> restoreFields(stored, null));
+    for (StoredFields stored : state.fields()) {
+      if (stored.formerId() != null) {
+        restoreFields(stored, signalsByTrack.get(stored.formerId()));
+      }
+    }
+  }
+
+  private void restoreFields(StoredFields stored, @Nullable Signal former) {
+    signalsByTrack.put(
+        stored.trackId(),
+        new Signal(stored.trackId(), stored.distressByField(), stored.heardAtMillis(), former));
+  }
+
+  /** If no state was stored before a restart, only the kind of the live signal tells its field. */
   private @Nullable Signal findSignal(String trackId, FeedSink sink) {
     Signal signal = signalsByTrack.get(trackId);
     Distress shown = signal == null ? signals.getSignal(trackId, sink) : null;

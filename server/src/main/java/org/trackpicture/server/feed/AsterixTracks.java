@@ -1,10 +1,16 @@
 package org.trackpicture.server.feed;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
@@ -49,6 +55,13 @@ final class AsterixTracks {
 
   private record TrackNumber(String sensorName, int number) {}
 
+  record StoredRole(AsterixObject.StoredObject object, boolean hasItsNumber, boolean isHolder) {}
+
+  record StoredState(
+      List<StoredRole> objects,
+      Map<String, AsterixSignals.StoredState> signalsBySensor,
+      List<SensedTracks.StoredTrack> adsbTracks) {}
+
   /** A sensor's name has 16 bits, which bounds these. */
   private final Map<String, Sensor> sensorsByName = new HashMap<>();
 
@@ -56,7 +69,44 @@ final class AsterixTracks {
   private final Map<String, AsterixSignals> signalsBySensor = new LruMap<>(256);
   private final Set<String> simulatedIds = Collections.newSetFromMap(new LruMap<>(MAX_TRACK_COUNT));
   private final AsterixAddresses addresses = new AsterixAddresses();
-  private final AsterixAdsbValues adsbValues = new AsterixAdsbValues();
+  private final SensedTracks adsbTracks = new SensedTracks();
+  private final AsterixAdsbValues adsbValues = new AsterixAdsbValues(adsbTracks);
+
+  StoredState copyState(long minTimeMillis) {
+    Set<AsterixObject> numbered = new HashSet<>(objectsByNumber.values());
+    Set<AsterixObject> holders = new HashSet<>(addresses.getHolders());
+    Map<String, AsterixSignals.StoredState> signals = new HashMap<>();
+    signalsBySensor.forEach((name, held) -> signals.put(name, held.copyState(minTimeMillis)));
+    return new StoredState(
+        Stream.concat(numbered.stream(), holders.stream().filter(Predicate.not(numbered::contains)))
+            .filter(object -> object.lastMillis >= minTimeMillis)
+            .map(
+                object ->
+                    new StoredRole(
+                        object.copyObject(), numbered.contains(object), holders.contains(object)))
+            .toList(),
+        signals,
+        adsbTracks.copyTracks(minTimeMillis));
+  }
+
+  void restoreState(StoredState state) {
+    List<StoredRole> roles = new ArrayList<>(state.objects());
+    roles.sort(Comparator.comparingLong(role -> role.object().lastMillis()));
+    for (StoredRole role : roles) {
+      AsterixObject object = AsterixObject.restoreObject(role.object());
+      if (role.hasItsNumber()) {
+        objectsByNumber.put(new TrackNumber(object.sensorName, object.number), object);
+      }
+      if (role.isHolder()) {
+        addresses.restoreHolder(object);
+      }
+      if (object.isSimulated && object.trackId != null) {
+        simulatedIds.add(object.trackId);
+      }
+    }
+    state.signalsBySensor().forEach((name, signals) -> getSignals(name).restoreState(signals));
+    state.adsbTracks().forEach(adsbTracks::restoreTrack);
+  }
 
   void reportTarget(SensorTarget sensed, FeedSink sink) {
     AsterixTarget target = sensed.target();
@@ -73,6 +123,11 @@ final class AsterixTracks {
     }
     TrackNumber number = new TrackNumber(sensed.sensorName(), target.trackNumber);
     AsterixObject object = objectsByNumber.get(number);
+    if (object != null
+        && object.isRestored
+        && Math.abs(timeMillis - object.lastMillis) > TRACK_TIMEOUT_MILLIS) {
+      object = null;
+    }
     if (object != null && isLate(object, timeMillis)) {
       reportLateRecord(sensed, object, addressId, sink);
       return;
@@ -80,7 +135,8 @@ final class AsterixTracks {
     if (object == null || isReused(object, sensed, addressId, sensor, sink)) {
       AsterixObject previous = object;
       object = new AsterixObject(sensed.sensorName(), target.trackNumber, timeMillis);
-      object.isReuse = previous != null;
+      // While this post was down, another one can have reported the new object's start.
+      object.isReuse = previous != null && !previous.isRestored;
       object.isStartPending = object.isReuse || target.isFirstRecord;
       objectsByNumber.put(number, object);
       if (previous != null) {
@@ -150,6 +206,7 @@ final class AsterixTracks {
     AsterixTarget target = sensed.target();
     AsterixObject plot =
         new AsterixObject(sensed.sensorName(), target.trackNumber, sensed.timeMillis());
+    plot.addressId = addressId;
     plot.holdsAddress = acquireAddress(sensed, plot, addressId);
     plot.storeValues(target, sensed.timeMillis());
     String trackId = addressId;
@@ -233,7 +290,11 @@ final class AsterixTracks {
   }
 
   private AsterixSignals getSignals(SensorTarget sensed) {
-    return signalsBySensor.computeIfAbsent(sensed.sensorName(), unused -> new AsterixSignals());
+    return getSignals(sensed.sensorName());
+  }
+
+  private AsterixSignals getSignals(String sensorName) {
+    return signalsBySensor.computeIfAbsent(sensorName, unused -> new AsterixSignals());
   }
 
   private static String formatSensorId(SensorTarget sensed, String name) {

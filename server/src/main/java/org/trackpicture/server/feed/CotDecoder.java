@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -13,6 +14,7 @@ import java.util.stream.Collectors;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.wire.Hashes;
+import org.trackpicture.core.wire.RecordCodec;
 import org.trackpicture.server.collection.LruMap;
 import org.trackpicture.server.report.CotAlertDetail;
 import org.trackpicture.server.report.CotEvent;
@@ -39,6 +41,8 @@ final class CotDecoder extends FeedDecoder {
 
   private record SenderTrack(String source, String trackId) {}
 
+  record StoredState(List<String> exerciseIds) {}
+
   private final String flowTagName;
   private final Set<String> exerciseIds = Collections.newSetFromMap(new LruMap<>(MAX_TRACK_COUNT));
   private final Map<SenderTrack, Set<AlertKind>> raisedKinds = new LruMap<>(MAX_TRACK_COUNT);
@@ -49,6 +53,16 @@ final class CotDecoder extends FeedDecoder {
 
   static String getFlowTagName(String clusterId) {
     return FLOW_TAG_PREFIX + Long.toHexString(Hashes.hashText(clusterId));
+  }
+
+  @Override
+  public Record copyState(long minTimeMillis) {
+    return new StoredState(List.copyOf(exerciseIds));
+  }
+
+  @Override
+  public void restoreState(byte[] bytes) {
+    exerciseIds.addAll(RecordCodec.decode(bytes, StoredState.class).exerciseIds());
   }
 
   @Override

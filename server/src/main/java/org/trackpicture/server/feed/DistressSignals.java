@@ -1,14 +1,16 @@
 package org.trackpicture.server.feed;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.server.collection.LruMap;
 import org.trackpicture.server.report.Distress;
+import org.trackpicture.server.report.LiveSignal;
 import org.trackpicture.server.report.SensorReport;
 
 /**
@@ -30,6 +32,12 @@ public final class DistressSignals {
 
   /** The copies of one message through several receivers arrive within this time. */
   private static final long COPY_SPREAD_MILLIS = 5_000;
+
+  /** After this silence, the end of a signal can have reached the picture another way. */
+  private static final long MAX_SILENCE_MILLIS = 120_000;
+
+  record StoredSignal(
+      String trackId, Distress distress, long statedAtMillis, long alertedAtMillis) {}
 
   /** The kinds of a track's last signal, and the time of its first message. It outlasts the end. */
   private record Onset(Set<Distress> distresses, long timeMillis) {
@@ -59,9 +67,14 @@ public final class DistressSignals {
      */
     void onCancellation(String trackId, @Nullable AlertKind kind, long timeMillis, boolean isDated);
 
-    /** Returns the emergency that the sender has raised and the picture still shows, or null. */
-    default @Nullable Alert findShownEmergency(String trackId) {
+    /** Returns the sender's signal whose alert is live in the picture, or null. */
+    default @Nullable LiveSignal findLiveSignal(String trackId) {
       return null;
+    }
+
+    /** Returns whether the picture is known to have no live signal of the sender. */
+    default boolean lacksLiveSignal(String trackId) {
+      return false;
     }
 
     /** Returns whether the picture is known to show no certain emergency of {@code trackId}. */
@@ -78,6 +91,9 @@ public final class DistressSignals {
   private final Map<String, State> statesByTrack = new LruMap<>(MAX_TRACK_COUNT);
   private final Map<String, Onset> onsetsByTrack = new LruMap<>(MAX_TRACK_COUNT);
 
+  /** The signals that an earlier process has heard, until their tracks' next statements. */
+  private final Map<String, State> restoredStatesByTrack = new LruMap<>(MAX_TRACK_COUNT);
+
   /** The first time of each run of messages that all precede the end of their track's signal. */
   private final Map<String, Long> lateSinceMillisByTrack = new LruMap<>(MAX_TRACK_COUNT);
 
@@ -87,14 +103,16 @@ public final class DistressSignals {
     return state == null ? null : state.distress();
   }
 
-  /** Only the picture has a signal that was last heard before this process started. */
+  /** An earlier process can have stored no signal, and a cut-off post can lack the picture. */
   private @Nullable State findState(String trackId, Output sink) {
     State state = statesByTrack.get(trackId);
-    Alert alert = state == null ? sink.findShownEmergency(trackId) : null;
-    return alert == null
-        ? state
-        : new State(
-            Distress.fromDetail(alert.detail()), alert.statedAtMillis(), alert.statedAtMillis(), 0);
+    if (state != null) {
+      return state;
+    }
+    LiveSignal live = sink.findLiveSignal(trackId);
+    return live == null
+        ? restoredStatesByTrack.get(trackId)
+        : new State(live.distress(), live.statedAtMillis(), live.statedAtMillis(), 0);
   }
 
   /**
@@ -108,7 +126,14 @@ public final class DistressSignals {
       long timeMillis,
       boolean isDated,
       Output sink) {
-    State state = distress == null ? findState(trackId, sink) : statesByTrack.get(trackId);
+    State state = findState(trackId, sink);
+    if (distress != null
+        && state != null
+        && timeMillis < state.statedAtMillis()
+        && !statesByTrack.containsKey(trackId)) {
+      // The clock of an earlier process must not suppress a signal.
+      state = null;
+    }
     long elapsedMillis = state == null ? Long.MAX_VALUE : timeMillis - state.statedAtMillis();
     Distress active = state == null ? null : state.distress();
     // A larger step back always comes from a wrong clock.
@@ -120,11 +145,14 @@ public final class DistressSignals {
       state = null;
     }
     lateSinceMillisByTrack.remove(trackId);
+    restoredStatesByTrack.remove(trackId);
     if (distress == null) {
       if (state != null && active != null) {
         long endMillis = dateEvent(state, timeMillis);
         statesByTrack.put(trackId, new State(null, timeMillis, endMillis, 0));
-        sink.onCancellation(trackId, AlertKind.EMERGENCY, endMillis, isDated);
+        // The track's emergency can be another sender's later one, which a named kind would end.
+        boolean mayHaveEnded = elapsedMillis > MAX_SILENCE_MILLIS && sink.lacksLiveSignal(trackId);
+        sink.onCancellation(trackId, mayHaveEnded ? null : AlertKind.EMERGENCY, endMillis, isDated);
       }
       return true;
     }
@@ -155,6 +183,28 @@ public final class DistressSignals {
     statesByTrack.put(trackId, new State(raised, timeMillis, alertMillis, retryMillis));
     sink.onReport(raised.createAlert(trackId, alertMillis, description), isDated);
     return true;
+  }
+
+  List<StoredSignal> copySignals(long minTimeMillis) {
+    List<StoredSignal> stored = new ArrayList<>();
+    for (Map<String, State> states : List.of(restoredStatesByTrack, statesByTrack)) {
+      states.forEach(
+          (trackId, state) -> {
+            Distress distress = state.distress();
+            if (distress != null && state.statedAtMillis() >= minTimeMillis) {
+              stored.add(
+                  new StoredSignal(
+                      trackId, distress, state.statedAtMillis(), state.alertedAtMillis()));
+            }
+          });
+    }
+    return stored;
+  }
+
+  void restoreSignal(StoredSignal stored) {
+    restoredStatesByTrack.put(
+        stored.trackId(),
+        new State(stored.distress(), stored.statedAtMillis(), stored.alertedAtMillis(), 0));
   }
 
   /**

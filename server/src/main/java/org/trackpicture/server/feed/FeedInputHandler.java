@@ -29,6 +29,7 @@ import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.access.Role;
 import org.trackpicture.server.fanout.LocalContact;
+import org.trackpicture.server.report.LiveSignal;
 import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.task.TaskErrors;
 
@@ -176,11 +177,16 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   @Override
-  public @Nullable Alert findShownEmergency(String trackId) {
-    Alert alert = findEmergency(findAlertedTrack(trackId));
-    return alert != null && alert.source().equals(resolveSource(trackId, Description.NONE))
-        ? alert
-        : null;
+  public @Nullable LiveSignal findLiveSignal(String trackId) {
+    TrackState track = findAlertedTrack(trackId);
+    return track == null
+        ? null
+        : LiveSignal.findSignal(track.attributes(), resolveSource(trackId, Description.NONE));
+  }
+
+  @Override
+  public boolean lacksLiveSignal(String trackId) {
+    return findLiveSignal(trackId) == null;
   }
 
   @Override

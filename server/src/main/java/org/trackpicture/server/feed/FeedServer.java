@@ -21,6 +21,8 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -34,6 +36,7 @@ import org.trackpicture.server.access.ConnectionQuota;
 import org.trackpicture.server.access.HandshakeLimiter;
 import org.trackpicture.server.access.RetransmissionMonitor;
 import org.trackpicture.server.outbox.RetryQueue;
+import org.trackpicture.server.report.Distress;
 import org.trackpicture.server.report.TimeParser;
 import org.trackpicture.server.task.PeriodicTask;
 import org.trackpicture.server.task.TaskErrors;
@@ -64,6 +67,7 @@ public final class FeedServer implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("feed-multicast", true));
   private final FeedSettings settings;
   private final FeedServices services;
+  private final List<PersistentDecoder> decoders = new ArrayList<>();
 
   private final ConnectionQuota connectionQuota;
   private final PeriodicTask retransmissionMonitor;
@@ -127,6 +131,7 @@ public final class FeedServer implements AutoCloseable {
     multicastExecutor.shutdownNow();
     udpEventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    decoders.forEach(PersistentDecoder::close);
     markerWriter.close();
     sentMarkers.writeFiles();
   }
@@ -158,6 +163,23 @@ public final class FeedServer implements AutoCloseable {
         eventLoop.next());
   }
 
+  private FrameDecoder openDecoder(FeedsConfig.Feed feed) {
+    String fileName = "feed-" + feed.name() + "." + feed.protocol().name().toLowerCase(Locale.ROOT);
+    long retentionMillis =
+        Math.max(settings.cluster().expirySeconds() * 1000L, Distress.VALIDITY_SECONDS * 1000L);
+    PersistentDecoder decoder =
+        new PersistentDecoder(
+            feed.protocol() == FeedProtocol.ASTERIX
+                ? new AsterixDecoder(feed.radarSites())
+                : feed.protocol()
+                    .createDecoder(
+                        new TimeParser(feed.timeZone(), null), settings.cluster().clusterId()),
+            settings.dataDirectory().resolve(fileName),
+            () -> services.post().getClusterTimeMillis() - retentionMillis);
+    decoders.add(decoder);
+    return decoder;
+  }
+
   private void startFeed(FeedsConfig.Feed feed) throws IOException {
     FeedSubmitter submitter = createSubmitter(feed.name(), feed.protocol(), feed.defaultAccuracy());
     FeedSenders senders =
@@ -166,12 +188,7 @@ public final class FeedServer implements AutoCloseable {
             settings.postName(),
             feed.transport() == FeedsConfig.Transport.LISTEN_UDP,
             feed.sourceScope());
-    FrameDecoder decoder =
-        feed.protocol() == FeedProtocol.ASTERIX
-            ? new AsterixDecoder(feed.radarSites())
-            : feed.protocol()
-                .createDecoder(
-                    new TimeParser(feed.timeZone(), null), settings.cluster().clusterId());
+    FrameDecoder decoder = openDecoder(feed);
     BacklogDetector backlog = BacklogDetector.forProtocol(feed.protocol());
     TaskErrors.schedulePeriodicTask(
         eventLoop,

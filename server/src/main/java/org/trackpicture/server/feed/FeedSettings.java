@@ -22,4 +22,5 @@ public record FeedSettings(
     @Nullable InetSocketAddress cotAddress,
     TlsFiles tlsFiles,
     ConnectionLimits connectionLimits,
-    List<Path> markerFiles) {}
+    List<Path> markerFiles,
+    Path dataDirectory) {}

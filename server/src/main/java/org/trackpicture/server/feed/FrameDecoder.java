@@ -1,6 +1,7 @@
 package org.trackpicture.server.feed;
 
 import io.netty.buffer.ByteBuf;
+import org.trackpicture.core.wire.RecordCodec;
 
 /** Decodes the datagrams or stream frames of one feed, in order. Not thread-safe. */
 public interface FrameDecoder {
@@ -14,4 +15,13 @@ public interface FrameDecoder {
   default long getCachedLabelMillis(String trackId) {
     return 0;
   }
+
+  /**
+   * Returns an immutable copy of what later messages need, except what was last heard before {@code
+   * minTimeMillis}. It is stored with {@link RecordCodec}, so only append to its records.
+   */
+  Record copyState(long minTimeMillis);
+
+  /** Reads an encoded {@link #copyState}, before the first frame. */
+  void restoreState(byte[] bytes);
 }

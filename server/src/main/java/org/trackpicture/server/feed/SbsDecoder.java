@@ -6,6 +6,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -15,6 +16,7 @@ import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.wire.RecordCodec;
 import org.trackpicture.server.feed.RepeatDetector.Cadence;
 import org.trackpicture.server.feed.SensedTracks.SensedTrack;
 import org.trackpicture.server.report.Distress;
@@ -35,6 +37,9 @@ final class SbsDecoder extends FeedDecoder {
   private static final int FIELD_COUNT = 22;
   private static final Pattern WHOLE_SIGNAL = Pattern.compile("\\d{4}|0|-1");
 
+  record StoredState(
+      List<SensedTracks.StoredTrack> tracks, List<DistressSignals.StoredSignal> signals) {}
+
   private final SbsClock clock;
   private final SensedTracks tracks = new SensedTracks();
   private final DistressSignals signals = new DistressSignals();
@@ -47,6 +52,18 @@ final class SbsDecoder extends FeedDecoder {
   @Override
   public long getCachedLabelMillis(String trackId) {
     return tracks.getTrack(trackId).labelMillis;
+  }
+
+  @Override
+  public Record copyState(long minTimeMillis) {
+    return new StoredState(tracks.copyTracks(minTimeMillis), signals.copySignals(minTimeMillis));
+  }
+
+  @Override
+  public void restoreState(byte[] bytes) {
+    StoredState state = RecordCodec.decode(bytes, StoredState.class);
+    state.tracks().forEach(tracks::restoreTrack);
+    state.signals().forEach(signals::restoreSignal);
   }
 
   @Override
@@ -126,6 +143,7 @@ final class SbsDecoder extends FeedDecoder {
       sink.onEvent("repeated");
       return false;
     }
+    tracks.getTrack(report.trackId()).isNamePending = false;
     sink.onReport(report, isDated);
     return true;
   }

@@ -1,5 +1,7 @@
 package org.trackpicture.server.feed;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,23 @@ final class SensedTracks {
 
   private static final long MAX_VALUE_AGE_MILLIS = 30_000;
 
+  record StoredValue(double value, long timeMillis) {}
+
+  record StoredTrack(
+      String trackId,
+      @Nullable String label,
+      long labelMillis,
+      long nameStatedMillis,
+      boolean isNamePending,
+      @Nullable String squawk,
+      long squawkMillis,
+      StoredValue altitude,
+      StoredValue speed,
+      StoredValue course,
+      boolean isGeometricAltitude,
+      boolean isAirborne,
+      boolean isSurfaceEmitter) {}
+
   /** A value from an earlier message, which later positions carry while it is recent. */
   static final class RecentValue {
     private double value = Double.NaN;
@@ -30,6 +49,14 @@ final class SensedTracks {
       return Double.isNaN(newValue) && Math.abs(nowMillis - timeMillis) <= MAX_VALUE_AGE_MILLIS
           ? value
           : newValue;
+    }
+
+    private StoredValue copyValue() {
+      return new StoredValue(value, timeMillis);
+    }
+
+    private void restoreValue(StoredValue stored) {
+      storeValue(stored.value(), stored.timeMillis());
     }
 
     void clearValue() {
@@ -56,6 +83,9 @@ final class SensedTracks {
     /** The time with which a live feed has submitted {@code label} as a name. */
     long labelMillis;
 
+    /** Whether no position has carried {@code label} yet, so that its track can lack it. */
+    boolean isNamePending;
+
     private long namedAtMillis;
 
     /** The latest time that a message with a name has stated. */
@@ -80,6 +110,13 @@ final class SensedTracks {
     /** Returns null unless the last squawk is recent. */
     @Nullable String getSquawk(long nowMillis) {
       return Math.abs(nowMillis - squawkMillis) <= MAX_VALUE_AGE_MILLIS ? squawk : null;
+    }
+
+    /** Returns the time of the latest value that only the decoder can have. */
+    private long getLastValueMillis() {
+      return Math.max(
+          Math.max(isNamePending ? labelMillis : 0, squawkMillis),
+          Math.max(altitude.timeMillis, Math.max(speed.timeMillis, course.timeMillis)));
     }
   }
 
@@ -111,10 +148,52 @@ final class SensedTracks {
       sink.onEvent("without_position");
     } else {
       track.label = label;
+      track.isNamePending = true;
       track.namedAtMillis = receivedAtMillis;
       track.labelMillis = Math.min(statedMillis.orElse(receivedAtMillis), receivedAtMillis);
       statedMillis.ifPresentOrElse(
           millis -> sink.onDatedName(trackId, label, millis), () -> sink.onName(trackId, label));
     }
+  }
+
+  List<StoredTrack> copyTracks(long minTimeMillis) {
+    List<StoredTrack> stored = new ArrayList<>();
+    tracks.forEach(
+        (trackId, track) -> {
+          if (track.getLastValueMillis() >= minTimeMillis) {
+            stored.add(
+                new StoredTrack(
+                    trackId,
+                    track.label,
+                    track.labelMillis,
+                    track.nameStatedMillis,
+                    track.isNamePending,
+                    track.squawk,
+                    track.squawkMillis,
+                    track.altitude.copyValue(),
+                    track.speed.copyValue(),
+                    track.course.copyValue(),
+                    track.isGeometricAltitude,
+                    track.isAirborne,
+                    track.isSurfaceEmitter));
+          }
+        });
+    return stored;
+  }
+
+  void restoreTrack(StoredTrack stored) {
+    SensedTrack track = getTrack(stored.trackId());
+    track.label = stored.label();
+    track.labelMillis = stored.labelMillis();
+    track.nameStatedMillis = stored.nameStatedMillis();
+    track.isNamePending = stored.isNamePending();
+    track.squawk = stored.squawk();
+    track.squawkMillis = stored.squawkMillis();
+    track.altitude.restoreValue(stored.altitude());
+    track.speed.restoreValue(stored.speed());
+    track.course.restoreValue(stored.course());
+    track.isGeometricAltitude = stored.isGeometricAltitude();
+    track.isAirborne = stored.isAirborne();
+    track.isSurfaceEmitter = stored.isSurfaceEmitter();
   }
 }

@@ -157,7 +157,8 @@ public record PostConfig(
         cotAddress,
         tlsFiles,
         ConnectionLimits.computeForProcess(maxConnections),
-        getCopyFiles(getName() + ".markers"));
+        getCopyFiles(getName() + ".markers"),
+        dataDirectory);
   }
 
   /** One copy survives a restore of the data directory, and one a read-only configuration. */

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.storage.SnapshotFile;
 
@@ -44,6 +45,19 @@ class SignalEndingsApiTest extends ApiFixture {
             + formatRecord("7700", 0).replace("\"icao24\":\"", "\"track_id\":\"icao:"));
 
     assertThat(post.requests).hasSize(2).allMatch(Request.Report.class::isInstance);
+  }
+
+  @Test
+  void ordinarySquawkEndsASignalThatAnotherSourcesEmergencyHides() throws Exception {
+    submitReports(formatRecord("7700", 10));
+    TrackState track = post.fanOut.findTrack("icao:4b1908", false).join().orElseThrow();
+    post.submitRequests(
+            "other", List.of(FakePost.createAlert(track, "other", FakePost.NOW_MILLIS - 5_000)))
+        .join();
+    post.fanOut.findTrack("icao:4b1908", false).join();
+    submitReports(formatRecord("1234", 0));
+
+    assertThat(post.requests).last().isInstanceOf(Request.Withdrawal.class);
   }
 
   @Test

@@ -25,7 +25,7 @@ class AsterixIdentityTest {
   private static final String LAST_RECORD = " 13=0140";
 
   private final RecordingSink sink = new RecordingSink(FeedProtocol.COT);
-  private final AsterixDecoder decoder = new AsterixDecoder(Map.of());
+  private AsterixDecoder decoder = new AsterixDecoder(Map.of());
 
   @ParameterizedTest
   @CsvSource({"9=0fc0, 9=0fc0", "9=0fc0, 9= 5=", "9=0fc0, 9=0000", "13=010110, 9=0280"})
@@ -175,7 +175,12 @@ class AsterixIdentityTest {
         AsterixBlocks.createSystemTrack(NOW_SECONDS + offsetSeconds, position + items));
   }
 
+  AsterixDecoder selectNextDecoder(AsterixDecoder previous) {
+    return previous;
+  }
+
   private void decodeAt(int offsetSeconds, byte[] block) {
+    decoder = selectNextDecoder(decoder);
     decoder.decodeFrame(
         Unpooled.wrappedBuffer(block), "source", NOW_MILLIS + offsetSeconds * 1_000L, sink);
   }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.ownership.ShardLog;
@@ -27,6 +29,7 @@ import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.ObservationHistory;
+import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.access.AccessControl;
@@ -38,7 +41,6 @@ import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.metrics.FeedCounters;
 import org.trackpicture.server.metrics.PostMetrics;
 import org.trackpicture.server.report.TimeParser;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Each message goes to a new decoder, as after a restart of the feed's post. */
 @Timeout(60)
@@ -54,6 +56,9 @@ class FeedRestartTest {
 
   /** If not null, it reads every message, as without a restart. */
   private FeedDecoder runningDecoder;
+
+  /** Whether each new decoder finds the file of the previous one, as on an intact disk. */
+  private boolean keepsStateFile;
 
   @BeforeEach
   void startPost() throws IOException {
@@ -97,8 +102,8 @@ class FeedRestartTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "restart-loses-decoder-state", message = "squawk of the track")
   void squawkReachesTheNextPosition() {
+    keepsStateFile = true;
     sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,1234,0,0,0,");
     sendMessage("first", FeedProtocol.SBS, AIRCRAFT_POSITION);
 
@@ -107,13 +112,44 @@ class FeedRestartTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "restart-loses-decoder-state", message = "cancellations")
   void ordinarySquawkEndsASignalThatAnotherSendersEmergencyHides() {
     sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,7700,0,-1,0,");
     sendMessage("second", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,7600,0,-1,0,");
     sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,1234,0,0,0,");
 
     assertThat(post.requests).as("cancellations").anyMatch(Request.Withdrawal.class::isInstance);
+  }
+
+  /** After a long silence, a named kind could end an emergency that has followed the signal. */
+  @ParameterizedTest
+  @CsvSource({"10, EMERGENCY", "200, "})
+  void ordinarySquawkEndsAStoredSignalThatThePictureLacks(int silenceSeconds, AlertKind expected)
+      throws IOException {
+    keepsStateFile = true;
+    sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,7700,0,-1,0,");
+    post.close();
+    post = new FakePost();
+    post.openRetryQueue(Files.createDirectory(directory.resolve("without-retries")));
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    post.fanOut.startThread(post);
+    messageCount += silenceSeconds;
+    sendMessage("first", FeedProtocol.SBS, AIRCRAFT_POSITION);
+    sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,1234,0,0,0,");
+
+    assertThat(post.requests)
+        .last()
+        .isInstanceOfSatisfying(
+            Request.Withdrawal.class,
+            cancellation -> assertThat(cancellation.alertKind()).isEqualTo(expected));
+  }
+
+  @Test
+  void emergencyFlagDoesNotReplaceAnEmergencySquawk() {
+    sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,7700,0,-1,0,");
+    sendMessage("first", FeedProtocol.SBS, "MSG,5,1,1,A1,1,,,,,,9000,,,,,,,0,-1,0,0");
+    sendMessage("first", FeedProtocol.SBS, AIRCRAFT_POSITION);
+
+    assertThat(post.requests).noneMatch(Request.Withdrawal.class::isInstance);
   }
 
   @Test
@@ -239,6 +275,20 @@ class FeedRestartTest {
 
   private void sendMessage(String feedName, FeedProtocol protocol, String message) {
     post.nowMillis = FakePost.NOW_MILLIS + 1_000L * ++messageCount;
+    FrameDecoder decoder =
+        runningDecoder != null ? runningDecoder : protocol.createDecoder(TimeParser.DEFAULT, "");
+    if (!keepsStateFile) {
+      decodeMessage(feedName, protocol, decoder, message);
+      return;
+    }
+    try (PersistentDecoder persistent =
+        new PersistentDecoder(decoder, directory.resolve(feedName), () -> 1)) {
+      decodeMessage(feedName, protocol, persistent, message);
+    }
+  }
+
+  private void decodeMessage(
+      String feedName, FeedProtocol protocol, FrameDecoder decoder, String message) {
     EmbeddedChannel channel = new EmbeddedChannel();
     new FeedInputHandler(
             new FeedServices(
@@ -248,9 +298,7 @@ class FeedRestartTest {
                 new PostMetrics(post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of())),
                 post.openRetryQueue(directory)),
             protocol,
-            runningDecoder != null
-                ? runningDecoder
-                : protocol.createDecoder(TimeParser.DEFAULT, ""),
+            decoder,
             new FeedSubmitter(
                 post.openRetryQueue(directory),
                 FakePost.SETTINGS.precision(),

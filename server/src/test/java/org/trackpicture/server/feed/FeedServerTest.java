@@ -193,12 +193,30 @@ class FeedServerTest {
     }
   }
 
+  @Test
+  void restartedFeedReadsTheStateOfItsDecoder() throws Exception {
+    for (String line :
+        List.of("MSG,1,1,1,A1,1,,,,,SWR12,,,,,,,,,,,\n", "MSG,3,1,1,A1,1,,,,,,,,,54,18,,,,,,0\n")) {
+      post.requests.clear();
+      post.isRefused = Request.Naming.class::isInstance;
+      try (FeedServer unused = startServer("sbs", "listen_tcp", "");
+          Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        socket.getOutputStream().write(line.getBytes(StandardCharsets.UTF_8));
+        FakePost.waitUntil(() -> !post.requests.isEmpty());
+      }
+      auditLog.close();
+    }
+
+    assertThat(((Request.Report) post.requests.get(0)).label()).isEqualTo("SWR12");
+  }
+
   private FeedServer startServer(String setting) throws Exception {
     return startServer("cot", "listen_tcp", setting);
   }
 
   private FeedServer startServer(String protocol, String transport, String setting)
       throws Exception {
+    Path clusterDirectory = Files.createTempDirectory(directory, "start").resolve("cluster");
     ClusterInitializer.initializeCluster(
         RosterFile.parseOptions(
             Map.of(
@@ -206,8 +224,8 @@ class FeedServerTest {
                 List.of(
                     Map.of("name", "kestrel", "host", "127.0.0.1"),
                     Map.of("name", "osprey", "host", "127.0.0.2")))),
-        directory.resolve("cluster"));
-    Path bundle = directory.resolve("cluster/posts/kestrel");
+        clusterDirectory);
+    Path bundle = clusterDirectory.resolve("posts/kestrel");
     auditLog = new AuditLog(directory.resolve("audit.log"));
     // A bound socket that does not listen reserves the port, and still lets the server bind it.
     try (Socket reservation = new Socket()) {
@@ -236,7 +254,8 @@ class FeedServerTest {
               new TlsFiles(
                   bundle.resolve("post.pem"), bundle.resolve("post.key"), bundle.resolve("ca.pem")),
               ConnectionLimits.computeForProcess(1),
-              List.of()),
+              List.of(),
+              directory),
           new FeedServices(
               post,
               post.fanOut,

@@ -95,7 +95,8 @@ class TakServerTest {
                       bundle.resolve("post.key"),
                       bundle.resolve("ca.pem")),
                   ConnectionLimits.computeForProcess(1),
-                  List.of()),
+                  List.of(),
+                  directory),
               new FeedServices(
                   post,
                   post.fanOut,
