@@ -18,6 +18,7 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.ShownAlert;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -119,6 +120,15 @@ final class Admission {
     if (held != null && isDiscarded(request, held, heldFacts, verdict)) {
       return null;
     }
+    if (held != null
+        && request instanceof Request.Withdrawal withdrawal
+        && withdrawal.drops()
+        && withdrawal.source().isEmpty()) {
+      // An administrator's drop lists no alerts, and ends those that the owner shows.
+      request =
+          withdrawal.withShownAlerts(
+              held.attributes().alerts().stream().map(ShownAlert::fromAlert).toList());
+    }
     Request rounded =
         request instanceof Request.Report report && canOmitOffset(report, held, heldFacts)
             ? report.withTime(precision.toMillis(report.observation().time()), precision)
@@ -130,17 +140,6 @@ final class Admission {
     }
     if (held == null) {
       return new Admitted(stated, false);
-    }
-    if (request instanceof Request.Withdrawal withdrawal
-        && withdrawal.drops()
-        && withdrawal.source().isEmpty()) {
-      // An administrator's drop lists no alerts, and ends those that the owner shows.
-      stated =
-          stated.withEvents(
-              RequestFacts.createDropEvents(
-                  held.attributes().alerts().stream().map(Alert::kind).toList(),
-                  Scope.OWN,
-                  stated.getLastRemovalMillis()));
     }
     if (request instanceof Request.Drop || request instanceof Request.Withdrawal) {
       TrackFacts removal = removals.admitRemoval(request, stated, held, heldFacts);

@@ -237,7 +237,7 @@ public final class RequestFacts {
     return facts;
   }
 
-  static List<Event> createDropEvents(
+  private static List<Event> createDropEvents(
       Collection<AlertKind> shownKinds, Scope scope, long timeMillis) {
     return shownKinds.stream()
         .sorted()

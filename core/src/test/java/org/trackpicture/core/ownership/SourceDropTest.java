@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 
@@ -27,6 +28,19 @@ class SourceDropTest extends SequencedTrack {
 
     assertThat(dropSourceAt(595)).isInstanceOf(Result.Superseded.class);
     assertThat(getState().attributes().isAlert()).isTrue();
+  }
+
+  @Test
+  void alertThatWaitedAtAnotherPostOutlastsTheDroppedSourcesAlert() {
+    submitRequest(createAlert(590, SENSOR));
+    assertThat(dropSourceAt(595)).isInstanceOf(Result.Saved.class);
+    assertThat(getState().dropped()).isTrue();
+
+    assertThat(submitRequest(createAlert(589, SENSOR))).isInstanceOf(Result.Superseded.class);
+    assertThat(submitRequest(createAlert(592, "tablet"))).isInstanceOf(Result.Saved.class);
+
+    assertThat(getState().dropped()).isFalse();
+    assertThat(getAttributes().alerts()).extracting(Alert::source).containsExactly("tablet");
   }
 
   @Test
