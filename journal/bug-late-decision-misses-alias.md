@@ -21,7 +21,7 @@ part gets a copy with the same time. The result is `unknown` until the copies ha
 A second separation raised the origin, and so would have extended the interval. It now moves the start too, which leaves the interval empty.
 
 **Limits.** An alias keeps one record for each primary. After a second separation, a new merge with that primary or the alias's reuse, a late decision reaches only the ids that
-are otherwise connected. A part that is dropped refuses its amendment, as any dropped track does. A sensor's stale mark is not copied.
+are otherwise connected. A sensor's stale mark is not copied.
 
 **Tests.** `MergedIdsTest.amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth`, `cancellationThatArrivesAfterTheSeparationEndsTheAlertOfTheAlias` and
 `lateAmendmentFromBetweenTwoSeparationsLeavesTheOtherId`. `TrackModel` now keeps the former merges, so `TrackModelTest` compares chains too.

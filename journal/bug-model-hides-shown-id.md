@@ -1,9 +1,20 @@
-# An id is shown that the model of the track rules hides (open)
+# An alias's ended alert returned at its separation
 
 **Found by** `TrackModelTest` with the cluster seed 103, which had been removed when its earlier failure was fixed. An independent review asked for it back.
 
-**How it shows.** In history 10395, four ids are merged into one track, a source marks it as stale, and a client then reuses one alias with `new_track`. The posts show a second of those ids as a track, and the model does not.
+**How it showed.** In history 10395, an id with an evacuation alert is merged, the alert is cancelled, and the track is later dropped. When the primary was reused, the
+alias returned with that alert. The model was right.
 
-**Cause.** It is not diagnosed, and no fix was tried. The model could also be wrong.
+**Cause.** An alias's tombstone keeps the alerts from before its merge, and learns at the separation which of them have ended. The primary had meanwhile reached its limit of
+events, and had evicted both the alert and its cancellation.
 
-**Test.** `TrackModelTest.postsShowNoIdThatTheModelHides` is expected to fail. It depends on its seed.
+**Fix.** `FactLimits` evicts each source's newest alert of an alias after all removals. The removal that has ended it was already kept for as long as the alert.
+
+| Option | Result |
+| --- | --- |
+| The alias ends each alert that its primary does not return | Rejected by reasoning. It would lose an alert that the alias accepted during the merge's steps. |
+| The tombstone gives up its alerts once the primary has them | Rejected by reasoning. They are the only copy after the loss of the primary's group. |
+
+**Test.** `MergedIdsTest.endedAlertOfAnAliasStaysEndedAfterManyOtherEvents`, and `TrackModelTest.postsShowNoIdThatTheModelHides` with that seed.
+
+**Cost.** At the limit, a merged track forgets an old removal a little earlier.

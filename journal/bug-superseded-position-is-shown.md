@@ -18,7 +18,14 @@ report's position.
 
 **Cost.** In this order of arrival, the alert revives the track at the later of its own position and the last saved one, with its true time. The report's label still counts.
 
-## What remains (open)
+## Two further causes
 
-Without that excuse, seeds 200354 and 200717 fail at `aacea700`. In the first, a late alert is `superseded` by a tombstone, and an alert without a fix then revives the track at the late alert's position. The second was not traced.
-A request that itself makes the tombstone probably still moves the track. No fix was tried. `SimulationTest.revivedTrackShowsNoPositionOfASupersededAlert` is expected to fail, and depends on its seed.
+Without that excuse, seeds 200354 and 200717 failed at `aacea700`.
+
+- **200354.** A late alert seemed to revive the tombstone, so it kept its position. `FactLimits` then ended it together with its later repetition, and it was `superseded`.
+  `Admission` now judges the facts as the limits leave them. That also covers an alert which itself makes the tombstone.
+- **200717.** A report from before a drop was `superseded`. An alert revived the track, and a second copy of the report then moved it. A dropped report or an alert that
+  adds no fact now adds no position either.
+
+The tests are `AlertCopiesTest.alertThatHasEndedWithItsRepetitionAddsNoPosition` and `repetitionOfASupersededPositionLeavesTheRevivedTrack`. An alert, and a report
+from before a drop, cost one more view. Other reports cost nothing.

@@ -172,13 +172,36 @@ final class Admission {
     if (request instanceof Request.Report report && report.quality().hasCachedLabel()) {
       stated = renewCachedLabel(stated, report.source(), heldFacts);
     }
-    return new Admitted(IdReuse.removeLateClaims(stated, heldFacts), isReturn);
+    stated = IdReuse.removeLateClaims(stated, heldFacts);
+    return new Admitted(
+        isSuperseded(request, stated, heldFacts) ? stated.withPosition(null) : stated, isReturn);
+  }
+
+  /**
+   * Returns whether {@code request} leaves its track dropped, or repeats an alert or a dropped
+   * report. An alert can have revived the track since the first attempt was superseded.
+   */
+  private boolean isSuperseded(Request request, TrackFacts stated, TrackFacts heldFacts) {
+    Position position = stated.position();
+    if (position == null || request instanceof Request.Facts) {
+      return false;
+    }
+    long droppedAtMillis = heldFacts.getDroppedAtMillis(Scope.ofSource(position.source()));
+    if (stated.getLastReportMillis() > droppedAtMillis) {
+      return false;
+    }
+    TrackFacts facts = heldFacts.joinFacts(stated.withPosition(null));
+    // The limits remove an alert that has been repeated, or end it with its repetition.
+    TrackFacts limited = FactLimits.limitFacts(facts, settings);
+    boolean precedesDrop = precision.toMillis(position.observation().time()) <= droppedAtMillis;
+    return (precedesDrop ? limited : facts).equals(heldFacts)
+        || !TrackView.computeView(limited, settings).isLive();
   }
 
   /** Only an alert or a later position ends an expiry. */
   private boolean isReturn(TrackState tombstone, TrackFacts heldFacts, TrackFacts stated) {
     TrackFacts facts = heldFacts.joinFacts(stated);
-    TrackView view = TrackView.computeView(facts, settings);
+    TrackView view = TrackView.computeView(FactLimits.limitFacts(facts, settings), settings);
     return !view.alerts().isEmpty()
         || (view.isLive()
             && !(tombstone.isExpired() && Objects.equals(facts.position(), heldFacts.position())));

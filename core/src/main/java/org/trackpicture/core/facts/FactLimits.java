@@ -101,7 +101,10 @@ public final class FactLimits {
     return isShown(event, view) || isNewestOfKind(event, events);
   }
 
-  /** What its own source has repeated goes first, and an alert that has not ended last. */
+  /**
+   * What its own source has repeated goes first, and an alert that has not ended last. Before that
+   * come the ended alerts of aliases, because an alias's tombstone would raise them again.
+   */
   private static TrackFacts evictEvents(
       TrackFacts facts, int maxCount, TrackView view, Predicate<TrackFacts> keepsView) {
     List<Event> events = facts.events();
@@ -113,6 +116,11 @@ public final class FactLimits {
         Comparator.<Event, Boolean>comparing(event -> isShown(event, view))
             .thenComparing(event -> liveAlerts.contains(event) && !isRepeated(event, events))
             .thenComparing(event -> isNewestOfSource(event, events))
+            .thenComparing(
+                event ->
+                    event.isAlert()
+                        && !event.key().scope().trackId().isEmpty()
+                        && isNewestOfSource(event, events))
             .thenComparingLong(event -> event.receipts().getLastMillis());
     TrackFacts limited = facts;
     while (limited.events().size() > maxCount) {

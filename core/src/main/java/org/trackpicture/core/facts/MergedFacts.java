@@ -15,6 +15,12 @@ import org.trackpicture.core.track.TrackState;
  * merge can be undone. An alias can have aliases, which move with it.
  */
 public final class MergedFacts {
+  /**
+   * The {@code operationId} of a late amendment's copy for a separated id. A tombstone stores it
+   * too, because a repetition could otherwise reach that id only after its return.
+   */
+  public static final long COPY_OPERATION_ID = Long.MIN_VALUE;
+
   private MergedFacts() {}
 
   /** Returns the copy in {@code facts} of the merge with the ids of {@code merge}. */

@@ -35,7 +35,9 @@ final class RequestLimits {
   @Nullable Result checkRequest(
       Request request, Request.@Nullable Report report, @Nullable TrackState held, long nowMillis) {
     boolean needsLiveTrack =
-        request instanceof Request.Amendment || request instanceof Request.Naming;
+        request instanceof Request.Amendment amendment
+            ? amendment.operationId() != MergedFacts.COPY_OPERATION_ID
+            : request instanceof Request.Naming;
     if (held == null
         ? report == null && !createsTombstone(request)
         : held.dropped() && needsLiveTrack) {

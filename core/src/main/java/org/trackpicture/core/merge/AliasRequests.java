@@ -45,7 +45,11 @@ public final class AliasRequests {
     }
     Request.Dated dated = (Request.Dated) decision;
     return moveDatedRequest(
-        dated.withTime(dated.origin().decidedAtMillis()), trackId, Request.NO_OPERATION_ID);
+        dated.withTime(dated.origin().decidedAtMillis()),
+        trackId,
+        dated instanceof Request.Amendment
+            ? MergedFacts.COPY_OPERATION_ID
+            : Request.NO_OPERATION_ID);
   }
 
   private static Request moveWithdrawal(

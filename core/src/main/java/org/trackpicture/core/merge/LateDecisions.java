@@ -178,7 +178,7 @@ final class LateDecisions {
             });
   }
 
-  /** A track that has been dropped meanwhile refuses its copy as invalid. */
+  /** An id whose tombstone has been collected refuses its copy as invalid. */
   private static boolean needsRepetition(Result result) {
     return result instanceof Result.Unknown
         || (result instanceof Result.Refused refused && refused.reason() != RefusalReason.INVALID);

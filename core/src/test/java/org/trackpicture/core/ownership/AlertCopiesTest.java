@@ -1,5 +1,7 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.track.Receipt;
+import org.trackpicture.core.track.Observation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
@@ -271,6 +273,39 @@ class AlertCopiesTest extends SequencedTrack {
   }
 
   @Test
+  void alertThatHasEndedWithItsRepetitionAddsNoPosition() {
+    Request.Report saved = createReport(10);
+    submitRequest(saved);
+    submitRequest(createAlertWithoutFix(30));
+    submitRequest(
+        new Request.Drop(ID, 1, createOrigin(40)).addShownAlerts(getAttributes().alerts()));
+    Request late = new Receipt(Receipt.Channel.API, toMillis(50)).stampRequest(createAlert(20, SENSOR));
+    assertThat(submitRequest(late)).isInstanceOf(Result.Superseded.class);
+
+    submitRequest(createAlertWithoutFix(60));
+    assertThat(hasAlert(getState())).isTrue();
+    assertThat(getState().observation()).isEqualTo(saved.observation());
+
+    assertThat(submitRequest(late)).isInstanceOf(Result.Superseded.class);
+    assertThat(getState().observation()).isEqualTo(saved.observation());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repetitionOfASupersededPositionLeavesTheRevivedTrack(boolean isManual) {
+    submitRequest(createReport(10));
+    submitRequest(new Request.Drop(ID, 100, createOrigin(40)));
+    Request late = isManual ? createEntry(30) : createReport(30);
+    assertThat(submitRequest(late)).isInstanceOf(Result.Superseded.class);
+    Request.Report alert = createAlert(20, SENSOR);
+    assertUncertain(submitEvent(alert));
+
+    assertThat(submitRequest(late)).isInstanceOf(Result.Superseded.class);
+
+    assertThat(getState().observation()).isEqualTo(alert.observation());
+  }
+
+  @Test
   void lateAlertRevivesAnExpiredTrackWithItsLatestLabel() {
     submitRequest(createReport(1, null, "OLD"));
     submitRequest(createDrop(40));
@@ -285,6 +320,14 @@ class AlertCopiesTest extends SequencedTrack {
     submitRequest(createAlert(45, SENSOR));
 
     assertThat(getAttributes().label()).isEqualTo("NEW");
+  }
+
+  private Request.Report createAlertWithoutFix(double seconds) {
+    Request.Report alert = createAlert(seconds, SENSOR);
+    Observation unknown =
+        Precision.STANDARD.roundObservation(
+            toMillis(seconds), 0, 0, Double.NaN, Double.NaN, Double.NaN);
+    return new Request.Report(ID, unknown, SENSOR, alert.description(), alert.quality());
   }
 
   private void assertUncertain(boolean hasAlert) {

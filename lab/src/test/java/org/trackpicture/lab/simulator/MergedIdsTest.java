@@ -406,9 +406,6 @@ class MergedIdsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "repeated-amendment-reaches-returned-alias",
-      message = "after the repetition")
   void repeatedLateAmendmentChangesNoAliasThatHasReturned() {
     reportBoth(AIRCRAFT);
     mergeTracks();
@@ -420,10 +417,34 @@ class MergedIdsTest {
     script.runForMillis(6_000);
     submitRequest(createReport(aliasId, AIRCRAFT));
     String label = getAttributes(aliasId).operatorLabel();
+    assertThat(label).isEqualTo("BANDIT");
 
     submitRequest(delayed);
 
     assertThat(getAttributes(aliasId).operatorLabel()).as("after the repetition").isEqualTo(label);
+  }
+
+  @Test
+  void endedAlertOfAnAliasStaysEndedAfterManyOtherEvents() {
+    submitRequest(createReport(primaryId, AIRCRAFT));
+    submitRequest(createReport(aliasId, AIRCRAFT));
+    submitRequest(createReport(aliasId, EMERGENCY));
+    mergeTracks();
+    submitRequest(
+        Request.Withdrawal.createCancellation(
+            primaryId, "medic", getTimeMillis(), AlertKind.EMERGENCY));
+    for (int index = 0; index < 50; index++) {
+      submitAt(
+          cluster.getMachine(0),
+          Request.Withdrawal.createCancellation(
+              primaryId, "fence" + index, getTimeMillis(), AlertKind.BREACH));
+    }
+    reportBoth(AIRCRAFT);
+
+    submitDecision(aliasId, "");
+
+    assertSeparated();
+    assertThat(getAttributes(aliasId).alerts()).isEmpty();
   }
 
   @Test

@@ -102,15 +102,11 @@ final class ModelledHistory {
           delayedDecisions.remove(0).run();
         }
       }
-      default -> repeatRequest(selectElement(answeredRequests));
+      default -> submitRequest(selectElement(answeredRequests), null);
     }
   }
 
-  /** An amendment's repetition reaches a former alias that was dropped at its first arrival. */
-  private void repeatRequest(Request request) {
-    if (request instanceof Request.Amendment amendment) applyAmendment(amendment);
-    submitRequest(request, null);
-  }
+  
 
   private void applyAmendment(Request.Amendment request) {
     History id = model.getHistory(request.trackId());

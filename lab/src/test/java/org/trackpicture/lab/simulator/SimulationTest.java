@@ -49,7 +49,6 @@ final class SimulationTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "superseded-position-is-shown", message = "declared unapplied")
   void revivedTrackShowsNoPositionOfASupersededAlert() {
     assertThat(Simulation.runSeed(200_354, null).failure()).isNull();
   }

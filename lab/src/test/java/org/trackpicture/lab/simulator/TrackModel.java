@@ -144,8 +144,7 @@ final class TrackModel {
   void amendTrack(History history, Field field, Amendment amendment) {
     for (History id : getTrackAt(history, amendment.timeMillis())) {
       Amendment held = id.amendments.get(field);
-      if (isLive(id)
-          && amendment.timeMillis() > id.startedAtMillis
+      if (amendment.timeMillis() > id.startedAtMillis
           && (held == null || held.timeMillis() < amendment.timeMillis())) {
         id.amendments.put(field, amendment);
       }

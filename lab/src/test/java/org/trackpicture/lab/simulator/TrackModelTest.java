@@ -70,7 +70,6 @@ class TrackModelTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "model-hides-shown-id", message = "seed 10395")
   void postsShowNoIdThatTheModelHides() {
     postsShowWhatTheModelShows(103);
   }
