@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.trackpicture.core.facts.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -65,13 +66,28 @@ final class SingleValuePerVersion implements Invariant {
   }
 
   /** {@link LaterRequestNeverReversed} checks all of a superseded request but its position. */
-  private static boolean isSupersededBy(Request request, TrackState track) {
+  private boolean isSupersededBy(Request request, TrackState track) {
     Request.Report report = findReport(request);
     return report == null
         || track.dropped()
         || Workload.isCoarse(report)
         || !report.hasFix()
-        || report.observation().time() <= track.observation().time();
+        || report.observation().time() <= track.observation().time()
+        || (track.attributes().revivedAtMillis() != 0
+            && repeatsRemovedRequest(request, track.attributes().facts().explicitFacts()));
+  }
+
+  /** A repetition changes nothing, even if an alert has revived the track since its first copy. */
+  private boolean repeatsRemovedRequest(Request request, TrackFacts facts) {
+    TrackFacts stated = RequestFacts.createFacts(request, settings);
+    if (!stated.events().isEmpty())
+      return stated.events().get(0).getStatedAtMillis() <= facts.getLastRemovalMillis()
+          && facts.events().stream()
+              .filter(Event::isAlert)
+              .anyMatch(
+                  alert -> alert.getStatedAtMillis() >= stated.events().get(0).getStatedAtMillis());
+    long time = settings.precision().toTime(stated.getLastReportMillis());
+    return time <= settings.precision().toTime(facts.getDroppedAtMillis(Scope.OWN));
   }
 
   private static Request.@Nullable Report findReport(Request request) {
