@@ -20,8 +20,11 @@ part gets a copy with the same time. The result is `unknown` until the copies ha
 
 A second separation raised the origin, and so would have extended the interval. It now moves the start too, which leaves the interval empty.
 
-**Limits.** An alias keeps one record for each primary. After a second separation, a new merge with that primary or the alias's reuse, a late decision reaches only the ids that
-are otherwise connected. A sensor's stale mark is not copied.
+**Earlier merges.** An alias has one `MergeState` for each primary. A second separation, a new merge with that primary and the alias's reuse overwrote it, so a late decision still missed the other id.
+`FormerMerges` now keeps each such period for an expiry time, as a separated merge whose primary names no track. A new component of `TrackFacts` was rejected: transfers, exports, recoveries and
+the limit of 32 merges already handle this form. `MergedIdsTest.lateDecisionsReachTheIdsOfTheirTimeAfterAFurtherChange` shows it, and `TrackModel` no longer forgets a merge.
+
+**Limit.** A sensor's stale mark is not copied.
 
 **Tests.** `MergedIdsTest.amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth`, `cancellationThatArrivesAfterTheSeparationEndsTheAlertOfTheAlias` and
 `lateAmendmentFromBetweenTwoSeparationsLeavesTheOtherId`. `TrackModel` now keeps the former merges, so `TrackModelTest` compares chains too.

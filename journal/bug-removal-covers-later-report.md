@@ -1,6 +1,6 @@
 # R4: a withdrawal covers a report that has followed it
 
-Found by the project's own records. Fixed where the clocks are measured, and open otherwise.
+Found by the project's own records. Fixed where the clocks are measured, refused over the API where they are not, and open otherwise.
 
 **How it shows.** A drop or a withdrawal also covered every saved report that another clock dated up to 5 s later. A track whose last report fell in
 that time stayed dropped or stale.
@@ -14,8 +14,20 @@ decision, or after the withdrawal's receipt, is no longer covered. `AlertEndings
 followed it. If its sender's clock is 4 s slow, it followed the report. `ClockLeads` now also keeps the smallest delay of each source's reports in the last one to two
 minutes, which bounds how slow its clock is. `AlertEndingsTest.withdrawalCoversALaterReportOnlyIfItsSendersClockIsSlow` runs both histories. That costs each report one look-up in a small map.
 
-**What remains.** If the sender has reported nothing to that shard, or is a CoT connection, which can relay several clocks, both histories have the same bytes and receipts. No rule
-can then answer both. The owner assumes the slow clock, because the next report undoes a needless stale mark, and nothing restores a lost one. A refusal would lose
-each withdrawal of a slow clock that 0.4.0 accepted. The same holds for an alias's or a federate's reports, and for 5 s after a takeover, because the owner has not measured those.
+**Aliases, federates and retries.** Their reports were not measured, so every removal covered them. `ClockLeads` now reads them too
+(`MergedIdsTest.lateDropOfAnAliasLeavesItsReportThatFollowedTheDrop`).
+
+**An unknown clock.** If the sender has reported nothing to that shard, both histories have the same bytes and receipts, and no rule can answer both. Where the answer depends on it,
+an API client now gets `ambiguous_order` and can send the present time. `AlertEndingsTest.withdrawalOfAnUnknownClockIsRefusedIfALaterReportDependsOnThatClock` runs both histories.
+A withdrawal of a track with an alert is never refused, because it can be the cancellation.
+
+**What remains.** The owner still assumes the slow clock for a feed's sender without measurements, and for every CoT connection, which can relay several clocks. For reports from before a takeover, and up to
+5 s after it, it assumes a fast one.
+
+| Option for those | Result |
+| --- | --- |
+| A refusal | Rejected by reasoning. A feed's sender learns no result, and a slow device is far more common than a delayed delete. |
+| Keeping the track, with a mark | Rejected by reasoning. A slow TAK device's delete would return to it as a marked symbol. |
+| Storing the measurements in the shard | Not tried. It would decide only the takeover. |
 
 **Test.** `AlertEndingsTest.delayedWithdrawalOfAnUnknownClockLeavesALaterReport` is an expected failure.

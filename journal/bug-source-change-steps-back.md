@@ -1,9 +1,9 @@
 # R12: a track freezes or steps back when its leading sensor stops
 
-Found by the project's own records. Open.
+Found by the project's own records. The step is fixed. The wait cannot be avoided too, and is marked.
 
-**How it shows.** Two radars see an object 800 m apart along its course. When the leading one stops, the track waits for half its stale time, and then
-steps back to the other's position.
+**How it showed.** Two radars see an object 800 m apart along its course. When the leading one stops, the track waited for half its stale time, and then
+stepped back to the other's position.
 
 **Cause.** The owner [chooses positions](reporting-source.md) and does not correct them. Every position of the remaining radar is behind the shown one,
 so it can only wait or step back.
@@ -17,11 +17,17 @@ These waits were tried, with `SeveralSensorsTest`'s two radars. Each cell has th
 | Longest wait | Air, 200 m/s | Air, 20 m/s | Land, 20 m/s |
 | --- | --- | --- | --- |
 | 2.5 s | 1, 2.4 s | 1, 2.4 s | 1, 2.4 s |
-| Half the stale time (kept) | 0, 4.4 s | 1, 7.4 s | 1, 30.4 s |
+| Half the stale time | 0, 4.4 s | 1, 7.4 s | 1, 30.4 s |
 | 180 s | 0, 4.4 s | 0, 40.4 s | 0, 40.4 s |
 
-The longest wait removes the step, and the mean error falls from 399 to 373 m. But the slow aircraft is then stale for 25 s while a radar sees it, and TAK clients remove stale symbols.
-The step shows a newer observation, so it is the smaller harm. To try that wait, return `GOOD_POSITION_MILLIS` from `PositionRules.getGoodPositionMillis`.
-[One cause of needless changes](bug-worse-source-takes-over.md) is fixed.
+The longest wait removes the step, and the mean error falls from 399 to 373 m. But the slow aircraft is then stale for 25 s while a radar sees it. The shortest acceptable wait was kept at first.
 
-**Test.** `SeveralSensorsTest.trackNeitherFreezesNorStepsBackWhenItsLeadingSourceStops` is an expected failure.
+**Fix.** No operator may see a track jump back, and a waiting position is true: every interface shows its age, and marks it as stale. So the track now waits until the other sensor has passed it, for
+at most half the expiry time (`ReportingSources.isBehindByBias`). That also holds after the leading sensor's end of track. The longer wait applies only while the other sensor shows motion towards the
+position from under 2 km behind. An object at rest, a spot report, a manual entry and a coarse position keep the short wait, because that step is a correction.
+[One cause of needless changes](bug-worse-source-takes-over.md) was fixed earlier.
+
+**Test.** `SeveralSensorsTest.laggingSourceTakesOverFromASilentOneOnceItHasCaughtUp` requires no step, and no longer wait than the distance needs. It replaces the expected failure, which required what is shown above to be impossible,
+and a test that required the step within 15 s.
+
+**Cost.** A slow object is stale until the second sensor has covered the difference of the biases.

@@ -31,7 +31,7 @@ final class Admission {
   final Echoes echoes;
   final IdPositions idPositions;
   final ClockLeads clockLeads;
-  private final Removals removals;
+  final Removals removals;
   private final PendingBatch batch;
   private final ClusterSettings settings;
   private final Precision precision;

@@ -1,5 +1,6 @@
 package org.trackpicture.core.facts;
 
+import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.Map;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -42,21 +43,29 @@ final class ClockLeads {
 
   void addRequest(Request request, long nowMillis) {
     measuredSinceMillis = Math.min(measuredSinceMillis, nowMillis);
-    if (!(request instanceof Request.Report report)) {
-      return;
+    if (request instanceof Request.Report report) {
+      if (!report.quality().isUndated()) {
+        addDelay(report.source(), nowMillis - report.getTimeMillis(precision), nowMillis);
+      }
+      addLead(report.source(), report.getTimeMillis(precision), nowMillis);
+    } else if (request instanceof Request.Facts submitted) {
+      addLeads(submitted.facts(), nowMillis);
+    } else if (request instanceof Request.MergeStep step) {
+      addLeads(step.facts(), nowMillis);
     }
-    if (!report.quality().isUndated()) {
-      addDelay(report.source(), nowMillis - report.getTimeMillis(precision), nowMillis);
-    }
-    if (report.getTimeMillis(precision) > nowMillis) {
+  }
+
+  private void addLeads(TrackFacts facts, long nowMillis) {
+    facts.sources().forEach(source -> addLead(source.source(), source.lastReportAtMillis(), nowMillis));
+  }
+
+  private void addLead(String source, long reportMillis, long nowMillis) {
+    if (reportMillis > nowMillis) {
       if (leadMillisBySource.size() >= MAX_SOURCE_COUNT) {
         leadMillisBySource.clear();
         measuredSinceMillis = nowMillis;
       }
-      leadMillisBySource.merge(
-          Scope.getSourceName(report.source()),
-          report.getTimeMillis(precision) - nowMillis,
-          Math::max);
+      leadMillisBySource.merge(Scope.getSourceName(source), reportMillis - nowMillis, Math::max);
     }
   }
 
@@ -64,6 +73,7 @@ final class ClockLeads {
     Delay delay = delaysBySource.get(source);
     if (delay == null) {
       if (!Scope.getAliasId(source).isEmpty()) {
+        addDelay(Scope.getSourceName(source), delayMillis, nowMillis);
         return;
       }
       if (delaysBySource.size() >= MAX_SOURCE_COUNT) {
@@ -78,16 +88,27 @@ final class ClockLeads {
     }
   }
 
+  boolean knowsClock(Request.Withdrawal withdrawal) {
+    return findDelay(withdrawal) != null;
+  }
+
   /** Returns the latest cluster time at which {@code withdrawal} can have been made. */
   long getMaxDecidedMillis(Request.Withdrawal withdrawal) {
     long receivedMillis = withdrawal.receipt().timeMillis();
+    Delay delay = findDelay(withdrawal);
+    return delay == null
+        ? receivedMillis
+        : Math.min(receivedMillis, withdrawal.timeMillis() + delay.minMillis);
+  }
+
+  private @Nullable Delay findDelay(Request.Withdrawal withdrawal) {
     Delay delay = delaysBySource.get(Scope.getSourceName(withdrawal.source()));
     // A CoT sender can relay devices with different clocks.
     return delay == null
             || withdrawal.receipt().channel() == Receipt.Channel.COT
-            || receivedMillis - delay.measuredAtMillis > 2 * DELAY_WINDOW_MILLIS
-        ? receivedMillis
-        : Math.min(receivedMillis, withdrawal.timeMillis() + delay.minMillis);
+            || withdrawal.receipt().timeMillis() - delay.measuredAtMillis > 2 * DELAY_WINDOW_MILLIS
+        ? null
+        : delay;
   }
 
   /**
@@ -96,10 +117,7 @@ final class ClockLeads {
    */
   boolean isReportedAfter(SourceFacts source, long timeMillis) {
     long leadMillis = leadMillisBySource.getOrDefault(Scope.getSourceName(source.source()), 0L);
-    // The reports of a federate or of an alias can have arrived in another form, or at another
-    // owner.
-    return source.scope().equals(Scope.OWN)
-        && source.lastReportAtMillis() - ClusterSettings.MAX_FUTURE_MILLIS > measuredSinceMillis
+    return source.lastReportAtMillis() - ClusterSettings.MAX_FUTURE_MILLIS > measuredSinceMillis
         && source.lastReportAtMillis() - leadMillis > timeMillis + TOLERANCE_MILLIS;
   }
 }

@@ -90,17 +90,6 @@ public final class MergedFacts {
                 && !later.isActive());
   }
 
-  /**
-   * Returns whether the present object of the track with the facts {@code alias} was an alias at
-   * {@code timeMillis}, by its own {@code merge}.
-   */
-  public static boolean wasMergedAt(TrackFacts alias, MergeState merge, long timeMillis) {
-    return merge.startedAtMillis() <= timeMillis
-        && (merge.isActive()
-            || (timeMillis < merge.origin().decidedAtMillis()
-                && IdReuse.getEndedAtMillis(alias, "") < merge.startedAtMillis()));
-  }
-
   /** Returns whether the view counts what was stated for {@code trackId}. */
   static boolean isMerged(TrackFacts facts, String trackId) {
     return trackId.isEmpty() || leadsTo(facts, trackId, "", MergeState::isActive);

@@ -167,7 +167,8 @@ final class PositionRules {
     if (ImportAdmission.mustYield(attributes, report, isReachable, intervalMillis)
         || (!isExact
             && intervalMillis < getGoodPositionMillis(attributes)
-            && mustWait(held, report, isReachable))) {
+            && mustWait(held, report, isReachable))
+        || (!isExact && intervalMillis < settings.expiryMillis() / 2 && stepsBack(held, report))) {
       return Verdict.KEEPS;
     }
     Accuracy accuracy = hysteresis.selectAccuracy(report, attributes.getAccuracy());
@@ -266,11 +267,22 @@ final class PositionRules {
 
   /** A confirmed relocation takes the track over too. */
   private boolean isReportingSource(TrackState held, Request.Report report, boolean isReachable) {
-    return report.source().equals(held.attributes().source())
-        || !MergedFacts.isMerged(
-            held.attributes().facts().explicitFacts(), Scope.getAliasId(held.attributes().source()))
+    return !changesSource(held, report)
         || !isReachable
         || reportingSources.canTakeOver(held, report);
+  }
+
+  /** A track rather becomes stale than steps back to a source that is catching up. */
+  private boolean stepsBack(TrackState held, Request.Report report) {
+    return changesSource(held, report) && reportingSources.isBehindByBias(held, report);
+  }
+
+  /** The position of a former alias has no source that could continue it. */
+  private static boolean changesSource(TrackState held, Request.Report report) {
+    String source = held.attributes().source();
+    return !report.source().equals(source)
+        && MergedFacts.isMerged(
+            held.attributes().facts().explicitFacts(), Scope.getAliasId(source));
   }
 
   private boolean hasFix(TrackState held) {
@@ -279,7 +291,8 @@ final class PositionRules {
   }
 
   /**
-   * A track must not become stale or expire while coarse reports or those of another source arrive.
+   * A track must not become stale or expire while coarse reports or those of another source arrive,
+   * unless these would {@link #stepsBack step it back}.
    */
   private long getGoodPositionMillis(Attributes held) {
     int validitySeconds = held.quality().validitySeconds();

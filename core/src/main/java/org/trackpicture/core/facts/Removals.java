@@ -1,5 +1,9 @@
 package org.trackpicture.core.facts;
 
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.Receipt;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -9,6 +13,36 @@ import org.trackpicture.core.track.TrackState;
 
 /** The part of admission that decides what a drop or a withdrawal covers. */
 record Removals(ClusterSettings settings, ClockLeads clockLeads) {
+
+  /**
+   * Refuses an API client's {@code withdrawal} that covers a later report only if its sender's
+   * clock is slow, while that clock is unknown. A withdrawal that can end an alert always applies.
+   */
+  @Nullable Result checkOrder(Request.Withdrawal withdrawal, TrackState held, TrackFacts heldFacts) {
+    Receipt receipt = withdrawal.receipt();
+    if (receipt.isFromFeed()
+        || receipt.timeMillis() <= withdrawal.timeMillis()
+        || withdrawal.source().isEmpty()
+        || withdrawal.effect() == Request.Withdrawal.Effect.CANCELLATION
+        || held.dropped()
+        || held.attributes().isAlert()
+        || clockLeads.knowsClock(withdrawal)) {
+      return null;
+    }
+    TrackFacts stated = RequestFacts.createFacts(withdrawal, settings);
+    Request timely = withdrawal.withReceipt(new Receipt(receipt.channel(), withdrawal.timeMillis()));
+    return Objects.equals(
+            admitRemoval(withdrawal, stated, held, heldFacts),
+            admitRemoval(timely, stated, held, heldFacts))
+        ? null
+        : new Result.Refused(
+            RefusalReason.AMBIGUOUS_ORDER,
+            "the withdrawal arrived "
+                + (receipt.timeMillis() - withdrawal.timeMillis())
+                + " ms after its time, and track_id "
+                + held.id()
+                + " was reported in between; send it with the present time if it still applies");
+  }
 
   /** Returns the facts that {@code request} adds, which has {@code stated} them, or null. */
   @Nullable TrackFacts admitRemoval(

@@ -26,6 +26,9 @@ final class ReportingSources {
   /** A radar that still sees a track has reported it within this time. */
   private static final long MAX_SCAN_MILLIS = 15_000;
 
+  /** A source that states no velocity shows an object at rest after this time without motion. */
+  private static final long MAX_HALT_MILLIS = 60_000;
+
   /** What the reports of one source show about one track. A source's bias cancels in them. */
   private final class SourceHistory {
     private Observation latest;
@@ -131,8 +134,7 @@ final class ReportingSources {
     long ageMillis = precision.toMillis(report.observation().time() - held.observation().time());
     // The interval of a source that has moved the track alone is not known yet.
     boolean hasUnknownInterval =
-        heldIntervalMillis == 0
-            && held.observation().time() > held.attributes().facts().observationTime();
+        heldIntervalMillis == 0 && hasMovedAlone(held);
     boolean isOverdue =
         hasUnknownInterval
             ? ageMillis
@@ -152,6 +154,47 @@ final class ReportingSources {
     SourceHistory course =
         candidate.previousWaypoint != null || reporting == null ? candidate : reporting;
     return isPreferred && (isSpotReport || !canBeBehind(held, report, course));
+  }
+
+  /**
+   * Returns whether {@code report}, which has been added, follows the position of another sensor at
+   * a distance that their biases explain. A spot report or a coarse position is corrected instead.
+   */
+  boolean isBehindByBias(TrackState held, Request.Report report) {
+    Map<String, SourceHistory> histories = Objects.requireNonNull(historiesByTrack.get(held.id()));
+    SourceHistory candidate = Objects.requireNonNull(histories.get(report.source()));
+    SourceHistory reporting = histories.get(held.attributes().source());
+    Observation next = report.observation();
+    Displacement step = Kinematics.getDisplacement(precision, held.observation(), next);
+    if (held.attributes().lineage().enteredAtMillis() != 0
+        || !(hasMovedAlone(held) || (reporting != null && reporting.intervalMillis != 0))
+        || step.getLengthMetres() >= Kinematics.MAX_BIAS_METRES
+        || isCorrection(held, report)) {
+      return false;
+    }
+    if (Kinematics.statesVelocity(next, precision)) {
+      return Kinematics.isMoving(next, precision)
+          && Kinematics.isBehindCourse(precision, held.observation(), next);
+    }
+    // An object that has stopped would never reach the position.
+    return candidate.previousWaypoint != null
+        && precision.toMillis(next.time() - candidate.waypoint.time()) < MAX_HALT_MILLIS
+        && isBehindWaypoints(step, candidate);
+  }
+
+  private static boolean hasMovedAlone(TrackState held) {
+    return held.observation().time() > held.attributes().facts().observationTime();
+  }
+
+  private static boolean isCorrection(TrackState held, Request.Report report) {
+    return Kinematics.getErrorMetres(held.attributes().quality())
+        >= Kinematics.COARSE_ACCURACY_RATIO * Kinematics.getErrorMetres(report.quality());
+  }
+
+  private boolean isBehindWaypoints(Displacement step, SourceHistory history) {
+    return step.isOpposedTo(
+        Kinematics.getDisplacement(
+            precision, Objects.requireNonNull(history.previousWaypoint), history.latest));
   }
 
   /** Returns whether a source of this cluster is not yet overdue at {@code report}. */
@@ -185,16 +228,11 @@ final class ReportingSources {
     }
     Displacement step = Kinematics.getDisplacement(precision, shown, next);
     if (history.previousWaypoint != null) {
-      return step.isOpposedTo(
-          Kinematics.getDisplacement(precision, history.previousWaypoint, history.latest));
-    }
-    double heldErrorMetres = Kinematics.getErrorMetres(held.attributes().quality());
-    double errorMetres = Kinematics.getErrorMetres(report.quality());
+      return isBehindWaypoints(step, history);
+}
     // A step within the error of a coarse position corrects it.
     double noiseMetres =
-        heldErrorMetres >= Kinematics.COARSE_ACCURACY_RATIO * errorMetres
-            ? heldErrorMetres
-            : errorMetres;
+        Kinematics.getErrorMetres(isCorrection(held, report) ? held.attributes().quality() : report.quality());
     return step.getLengthMetres() > Kinematics.MAX_DEVIATIONS * noiseMetres
         && step.getLengthMetres() < Kinematics.MAX_BIAS_METRES;
   }

@@ -134,6 +134,9 @@ public final class Sequencer {
       return redirection;
     }
     Result refusal = admission.limits.checkRequest(request, report, held, nowMillis);
+    if (refusal == null && held != null && request instanceof Request.Withdrawal withdrawal) {
+      refusal = admission.removals.checkOrder(withdrawal, held, batch.getFacts(held));
+    }
     if (refusal != null) {
       return refusal;
     }

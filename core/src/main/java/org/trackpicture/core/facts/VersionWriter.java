@@ -78,7 +78,7 @@ final class VersionWriter {
     if (admission.isLegacy()) {
       facts = LegacyRules.convertFacts(held == null ? facts : LegacyRules.keepTime(facts, held));
     } else {
-      facts = FederatedFacts.addOrderMark(facts);
+      facts = FederatedFacts.addOrderMark(FormerMerges.addRecords(before, facts, settings));
     }
     return FactLimits.limitFacts(facts, settings);
   }

@@ -1,5 +1,6 @@
 package org.trackpicture.core.federation;
 
+import org.trackpicture.core.facts.FormerMerges;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -41,6 +42,7 @@ record EndedMerges(
     List<MergeState> ended =
         facts.merges().stream()
             .filter(merge -> !merge.isActive() && merge.startedAtMillis() > reusedAtMillis)
+            .filter(merge -> !FormerMerges.isRecord(merge))
             .toList();
     TrackFacts linked = stated;
     for (MergeState merge : ended) {

@@ -1,5 +1,6 @@
 package org.trackpicture.core.merge;
 
+import org.trackpicture.core.facts.FormerMerges;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,29 +54,32 @@ final class MergesAtTime {
 
   /** Returns the merges that the track {@code holderId} holds, with both of their ids. */
   private List<MergeState> listMerges(String holderId) {
-    TrackState holder = index.findTrack(holderId);
-    return holder == null
-        ? List.of()
-        : holder.attributes().getMerges().stream()
-            .map(merge -> merge.moveMerge(holderId, ""))
+    return getFacts(holderId).merges().stream()
+            .filter(merge -> !FormerMerges.isRecord(merge))
+.map(merge -> merge.moveMerge(holderId, ""))
             .toList();
   }
 
   /** Returns whether the ids of {@code copy} were merged. Only the alias knows when that ended. */
   private boolean addMerge(MergeState copy) {
-    TrackState alias = index.findTrack(copy.aliasId());
-    TrackFacts facts = alias == null ? TrackFacts.NONE : alias.attributes().facts().explicitFacts();
+    TrackFacts facts = getFacts(copy.aliasId());
     MergeState own = MergedFacts.findCopy(facts, copy.moveMerge("", copy.aliasId()));
+    long maxMillis = timeMillis + uncertaintyMillis;
     if (own == null
-        || !MergedFacts.wasMergedAt(facts, own, timeMillis)
-        || !MergedFacts.wasMergedAt(facts, own, timeMillis + uncertaintyMillis)) {
-      return false;
+        || !FormerMerges.wasMergedAt(facts, own, timeMillis)
+        || !FormerMerges.wasMergedAt(facts, own, maxMillis)) {
+      return FormerMerges.hasRecord(facts, copy.primaryId(), timeMillis, maxMillis);
     }
     if (own.isActive()) {
       primaryIdsByAlias.put(copy.aliasId(), copy.primaryId());
       isChanging |= !copy.isActive() && copy.startedAtMillis() >= own.startedAtMillis();
     }
     return true;
+  }
+
+  private TrackFacts getFacts(String id) {
+    TrackState track = index.findTrack(id);
+    return track == null ? TrackFacts.NONE : track.attributes().facts().explicitFacts();
   }
 
   boolean hasOtherIds() {
@@ -94,6 +98,7 @@ final class MergesAtTime {
     String ownRootId = findRootId(trackId);
     return trackIds.stream()
         .filter(id -> !primaryIdsByAlias.containsKey(id) && !id.equals(ownRootId))
+.filter(id -> !FormerMerges.isReusedSince(getFacts(id), timeMillis))
         .toList();
   }
 

@@ -1,5 +1,7 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.TrackState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -103,20 +105,45 @@ class AlertEndingsTest extends SequencedTrack {
     assertThat(getAttributes().isWithdrawn()).isEqualTo(slowSeconds > 0);
   }
 
+  /** A sender without reports has the same bytes whether its request or its clock is late. */
+  @ParameterizedTest
+  @CsvSource({"4, 0, false", "0, 4, false", "4, 0, true", "0, 4, true"})
+  void withdrawalOfAnUnknownClockIsRefusedIfALaterReportDependsOnThatClock(
+      int delaySeconds, int slowSeconds, boolean drops) {
+    reportAt(0, 13);
+    TrackState reported = getState();
+    int madeAtSeconds = 14 - delaySeconds;
+
+    Result result = withdrawAt(14, Receipt.Channel.API, madeAtSeconds - slowSeconds, drops);
+
+    assertThat(((Result.Refused) result).reason()).isEqualTo(RefusalReason.AMBIGUOUS_ORDER);
+    assertThat(getState()).isEqualTo(reported);
+    assertThat(withdrawAt(18, Receipt.Channel.API, 18 - slowSeconds, drops))
+        .isInstanceOf(Result.Saved.class);
+  }
+
   @Test
   @ExpectedFailure(bug = "removal-covers-later-report", message = "is withdrawn")
   void delayedWithdrawalOfAnUnknownClockLeavesALaterReport() {
-    setClusterTime(0);
-    submitRequest(createReport(0));
-    setClusterTime(13);
-    submitRequest(createReport(13));
-    setClusterTime(14);
+    reportAt(0, 13);
 
-    submitRequest(
-        new Receipt(Receipt.Channel.API, toMillis(14))
-            .stampRequest(createWithdrawal(10, "other", false)));
+    withdrawAt(14, Receipt.Channel.COT, 10, false);
 
     assertThat(getAttributes().isWithdrawn()).as("is withdrawn").isFalse();
+  }
+
+  private void reportAt(int... times) {
+    for (int seconds : times) {
+      setClusterTime(seconds);
+      submitRequest(createReport(seconds));
+    }
+  }
+
+  private Result withdrawAt(int seconds, Receipt.Channel channel, int statedSeconds, boolean drops) {
+    setClusterTime(seconds);
+    return submitRequest(
+        new Receipt(channel, toMillis(seconds))
+            .stampRequest(createWithdrawal(statedSeconds, "other", drops)));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -83,29 +84,75 @@ class SeveralSensorsTest {
     assertThat(track.getAttributes().source()).isEqualTo("tracker");
   }
 
-  @Test
-  void laggingSourceTakesOverFromASilentOneBeforeTheTrackIsStale() {
+  /** The lagging source needs 800 m, divided by the speed, to reach the last shown position. */
+  @ParameterizedTest
+  @CsvSource({"AIR, 200, true", "AIR, 20, true", "AIR, 20, false", "LAND, 10, true", "LAND, 10, false"})
+  void laggingSourceTakesOverFromASilentOneOnceItHasCaughtUp(
+      Domain domain, double speed, boolean statesVelocity) {
     SequencedTrack track = new SequencedTrack();
     List<Sensor> sensors =
-        List.of(new Sensor("silent", 10, 0, 400, 15), new Sensor("lagging", 10, 5, -400, 15));
+        List.of(
+            new Sensor("silent", 10, 0, 400, 15, statesVelocity),
+            new Sensor("lagging", 10, 5, -400, 15, statesVelocity));
 
-    Figures figures = followObject(track, Domain.AIR, 20, sensors, new SplittableRandom(1), 1_000);
+    Figures figures = followObject(track, domain, speed, sensors, new SplittableRandom(1), 1_000);
 
     assertThat(track.getAttributes().source()).isEqualTo("lagging");
-    assertThat(figures.maxAgeDeciseconds() * 100L).isLessThan(Domain.AIR.getStaleAfterMillis());
+    assertThat(figures.backwardStepCount()).as("backward steps").isZero();
+    assertThat(figures.maxAgeDeciseconds() / 10.0).isLessThan((800 + 4 * 15) / speed + 1);
   }
 
   @Test
-  @ExpectedFailure(bug = "source-change-steps-back", message = "backward steps")
-  void trackNeitherFreezesNorStepsBackWhenItsLeadingSourceStops() {
+  void sourceWithoutABiasTakesOverFromASilentOneBeforeTheTrackIsStale() {
+    SequencedTrack track = new SequencedTrack();
     List<Sensor> sensors =
-        List.of(new Sensor("silent", 10, 0, 400, 15), new Sensor("lagging", 10, 5, -400, 15));
+        List.of(new Sensor("silent", 10, 0, 0, 15), new Sensor("other", 10, 5, 0, 15));
 
-    Figures figures =
-        followObject(new SequencedTrack(), Domain.AIR, 20, sensors, new SplittableRandom(1), 1_000);
+    Figures figures = followObject(track, Domain.AIR, 20, sensors, new SplittableRandom(1), 1_000);
 
-    assertThat(figures.backwardStepCount()).as("backward steps").isZero();
+    assertThat(track.getAttributes().source()).isEqualTo("other");
     assertThat(figures.maxAgeDeciseconds()).isLessThanOrEqualTo(30);
+  }
+
+  @Test
+  void trackThatWaitsForALaggingSourceKeepsItsTimeAndBecomesStale() {
+    SequencedTrack track = new SequencedTrack();
+    for (int seconds = 0; seconds <= 10; seconds++) {
+      reportMotion(track, "leading", seconds, 800, 10);
+    }
+    TrackState last = track.getState();
+
+    for (int seconds = 11; seconds < 80; seconds++) {
+      reportMotion(track, "lagging", seconds, 0, 10);
+    }
+
+    assertThat(track.getState().observation()).isEqualTo(last.observation());
+    assertThat(track.getAttributes().getStaleAfterMillis()).isEqualTo(60_000);
+  }
+
+  @Test
+  void laggingSourceTakesOverOnceItsObjectHasStopped() {
+    SequencedTrack track = new SequencedTrack();
+    for (int seconds = 0; seconds <= 10; seconds++) {
+      reportMotion(track, "leading", seconds, 800, 10);
+    }
+
+    reportMotion(track, "lagging", 11, 0, 10);
+    reportMotion(track, "lagging", 41, 110, 0);
+
+    assertThat(track.getAttributes().source()).isEqualTo("lagging");
+  }
+
+  @Test
+  void sensorCorrectsASpotReportAheadOfItBeforeTheTrackIsStale() {
+    SequencedTrack track = new SequencedTrack();
+    reportMotion(track, "observer", 0, 800, 10);
+
+    for (int seconds = 1; seconds <= 31; seconds++) {
+      reportMotion(track, "radar", seconds, 0, 10);
+    }
+
+    assertThat(track.getAttributes().source()).isEqualTo("radar");
   }
 
   @Test
@@ -273,16 +320,26 @@ class SeveralSensorsTest {
   /** Reports a vehicle that moves at 20 m/s. */
   private static void reportWithoutCourse(
       SequencedTrack track, String source, double seconds, double biasMetres) {
+    reportPosition(track, source, seconds, 20 * seconds + biasMetres, Double.NaN);
+  }
+
+  private static void reportMotion(
+      SequencedTrack track, String source, double seconds, double startMetres, double speed) {
+    reportPosition(track, source, seconds, speed * seconds + startMetres, speed);
+  }
+
+  private static void reportPosition(
+      SequencedTrack track, String source, double seconds, double northMetres, double speed) {
     track.submitRequest(
         new Request.Report(
             SequencedTrack.ID,
             Precision.STANDARD.roundObservation(
                 SequencedTrack.toMillis(seconds),
-                54 + (20 * seconds + biasMetres) / METRES_PER_DEGREE,
+                54 + northMetres / METRES_PER_DEGREE,
                 18,
                 Double.NaN,
-                Double.NaN,
-                Double.NaN),
+                speed,
+                Double.isNaN(speed) ? Double.NaN : 0),
             source,
             new Description(Domain.LAND, null, null, null),
             Quality.NONE));

@@ -405,6 +405,52 @@ class MergedIdsTest {
     assertThat(getAttributes(aliasId).operatorLabel()).isNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({"separation, false", "separation, true", "merge, false", "merge, true", "reuse, true"})
+  void lateDecisionsReachTheIdsOfTheirTimeAfterAFurtherChange(String change, boolean namesAlias) {
+    String namedId = namesAlias ? aliasId : primaryId;
+    String otherId = namesAlias ? primaryId : aliasId;
+    reportBoth(AIRCRAFT);
+    submitRequest(createReport(otherId, EMERGENCY));
+    mergeTracks();
+    List<Request> delayed =
+        List.of(
+            createAmendment(namedId, "BANDIT"),
+            Request.Withdrawal.createCancellation(
+                namedId, "medic", getTimeMillis(), AlertKind.EMERGENCY));
+    script.runForMillis(2_000);
+    submitDecision(aliasId, "");
+    switch (change) {
+      case "separation" -> submitDecision(aliasId, "");
+      case "merge" -> mergeTracks();
+      default ->
+          submitRequest(createReport(aliasId, AIRCRAFT).withQuality(Quality.NONE.withNewTrack()));
+    }
+
+    delayed.forEach(this::submitRequest);
+
+    submitDecision(aliasId, "");
+    assertSeparated();
+    assertThat(getAttributes(otherId).operatorLabel()).isEqualTo("BANDIT");
+    assertThat(getAttributes(otherId).alerts()).isEmpty();
+    assertThat(getAttributes(namedId).operatorLabel())
+        .isEqualTo(change.equals("reuse") ? null : "BANDIT");
+  }
+
+  @Test
+  void lateDropOfAnAliasLeavesItsReportThatFollowedTheDrop() {
+    reportBoth(AIRCRAFT);
+    mergeTracks();
+    script.runForMillis(6_000);
+    Request drop = new Request.Drop(aliasId, 0, script.workload.createOrigin());
+    script.runForMillis(2_000);
+    submitRequest(createReport(aliasId, AIRCRAFT));
+
+    submitRequest(drop);
+
+    assertThat(getTrack(primaryId).dropped()).isFalse();
+  }
+
   @Test
   void repeatedLateAmendmentChangesNoAliasThatHasReturned() {
     reportBoth(AIRCRAFT);

@@ -25,7 +25,7 @@ final class TrackModel {
   /** An operator's value, or null for a clearing. */
   record Amendment(Object value, long timeMillis) {}
 
-  record Interval(long startMillis, long endMillis) {}
+  record FormerMerge(History primary, long startMillis, long endMillis) {}
 
   static final class History {
     final String id;
@@ -42,8 +42,7 @@ final class TrackModel {
     /** It is null if the product need not know it. */
     Observation position;
 
-    /** The start and the end of the last merge with each former primary. */
-    final Map<History, Interval> formerMerges = new HashMap<>();
+    final List<FormerMerge> formerMerges = new ArrayList<>();
 
     History(String id) {
       this.id = id;
@@ -83,9 +82,9 @@ final class TrackModel {
   private static History getRootAt(History history, long timeMillis) {
     if (history.primary != null && history.mergedAtMillis <= timeMillis)
       return getRootAt(history.primary, timeMillis);
-    for (Map.Entry<History, Interval> merge : history.formerMerges.entrySet()) {
-      if (merge.getValue().startMillis() <= timeMillis && timeMillis < merge.getValue().endMillis())
-        return getRootAt(merge.getKey(), timeMillis);
+    for (FormerMerge merge : history.formerMerges) {
+      if (merge.startMillis() <= timeMillis && timeMillis < merge.endMillis())
+        return getRootAt(merge.primary(), timeMillis);
     }
     return history;
   }
@@ -158,7 +157,7 @@ final class TrackModel {
     if (alias.primary == null) {
       alias.primary = primary;
       alias.mergedAtMillis = timeMillis;
-      alias.formerMerges.remove(primary);
+      
     } else if (alias.primary != primary) {
       mergeTracks(alias.primary, primary, timeMillis);
     }
@@ -166,14 +165,14 @@ final class TrackModel {
 
   void separateAlias(History alias, long timeMillis) {
     if (alias.primary != null)
-      alias.formerMerges.put(alias.primary, new Interval(alias.mergedAtMillis, timeMillis));
+      alias.formerMerges.add(new FormerMerge(alias.primary, alias.mergedAtMillis, timeMillis));
     alias.primary = null;
   }
 
   /** The id names another object from now on. */
   void reuseId(History history, long timeMillis) {
     releaseId(history, timeMillis);
-    history.formerMerges.clear();
+    
     history.alerts.clear();
     history.amendments.clear();
     history.namedAtMillis = 0;
