@@ -1,8 +1,8 @@
 package org.trackpicture.core.facts;
 
-import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Receipt;
@@ -56,7 +56,9 @@ final class ClockLeads {
   }
 
   private void addLeads(TrackFacts facts, long nowMillis) {
-    facts.sources().forEach(source -> addLead(source.source(), source.lastReportAtMillis(), nowMillis));
+    facts
+        .sources()
+        .forEach(source -> addLead(source.source(), source.lastReportAtMillis(), nowMillis));
   }
 
   private void addLead(String source, long reportMillis, long nowMillis) {

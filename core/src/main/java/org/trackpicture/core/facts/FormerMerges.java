@@ -32,7 +32,8 @@ public final class FormerMerges {
   public static boolean hasRecord(
       TrackFacts alias, String primaryId, long fromMillis, long toMillis) {
     return alias.merges().stream()
-        .filter(merge -> isRecord(merge) && Scope.getSourceName(merge.primaryId()).equals(primaryId))
+        .filter(
+            merge -> isRecord(merge) && Scope.getSourceName(merge.primaryId()).equals(primaryId))
         .anyMatch(
             record ->
                 record.startedAtMillis() <= fromMillis

@@ -137,7 +137,8 @@ final class MergeRules {
   }
 
   static Stream<MergeState> getOwnMerges(TrackFacts facts) {
-    return facts.merges().stream().filter(merge -> merge.aliasId().isEmpty() && !FormerMerges.isRecord(merge));
+    return facts.merges().stream()
+        .filter(merge -> merge.aliasId().isEmpty() && !FormerMerges.isRecord(merge));
   }
 
   /** Returns the refusal of a {@code step} that advances a merge at its primary, or null. */

@@ -1,14 +1,14 @@
 package org.trackpicture.core.facts;
 
-import org.trackpicture.core.track.RefusalReason;
-import org.trackpicture.core.track.Result;
-import org.trackpicture.core.track.Receipt;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Receipt;
+import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
 /** The part of admission that decides what a drop or a withdrawal covers. */
@@ -18,7 +18,8 @@ record Removals(ClusterSettings settings, ClockLeads clockLeads) {
    * Refuses an API client's {@code withdrawal} that covers a later report only if its sender's
    * clock is slow, while that clock is unknown. A withdrawal that can end an alert always applies.
    */
-  @Nullable Result checkOrder(Request.Withdrawal withdrawal, TrackState held, TrackFacts heldFacts) {
+  @Nullable Result checkOrder(
+      Request.Withdrawal withdrawal, TrackState held, TrackFacts heldFacts) {
     Receipt receipt = withdrawal.receipt();
     if (receipt.isFromFeed()
         || receipt.timeMillis() <= withdrawal.timeMillis()
@@ -30,7 +31,8 @@ record Removals(ClusterSettings settings, ClockLeads clockLeads) {
       return null;
     }
     TrackFacts stated = RequestFacts.createFacts(withdrawal, settings);
-    Request timely = withdrawal.withReceipt(new Receipt(receipt.channel(), withdrawal.timeMillis()));
+    Request timely =
+        withdrawal.withReceipt(new Receipt(receipt.channel(), withdrawal.timeMillis()));
     return Objects.equals(
             admitRemoval(withdrawal, stated, held, heldFacts),
             admitRemoval(timely, stated, held, heldFacts))

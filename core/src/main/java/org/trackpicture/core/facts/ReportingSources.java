@@ -133,8 +133,7 @@ final class ReportingSources {
     double errorMetres = Kinematics.getErrorMetres(report.quality());
     long ageMillis = precision.toMillis(report.observation().time() - held.observation().time());
     // The interval of a source that has moved the track alone is not known yet.
-    boolean hasUnknownInterval =
-        heldIntervalMillis == 0 && hasMovedAlone(held);
+    boolean hasUnknownInterval = heldIntervalMillis == 0 && hasMovedAlone(held);
     boolean isOverdue =
         hasUnknownInterval
             ? ageMillis
@@ -229,10 +228,11 @@ final class ReportingSources {
     Displacement step = Kinematics.getDisplacement(precision, shown, next);
     if (history.previousWaypoint != null) {
       return isBehindWaypoints(step, history);
-}
+    }
     // A step within the error of a coarse position corrects it.
     double noiseMetres =
-        Kinematics.getErrorMetres(isCorrection(held, report) ? held.attributes().quality() : report.quality());
+        Kinematics.getErrorMetres(
+            isCorrection(held, report) ? held.attributes().quality() : report.quality());
     return step.getLengthMetres() > Kinematics.MAX_DEVIATIONS * noiseMetres
         && step.getLengthMetres() < Kinematics.MAX_BIAS_METRES;
   }

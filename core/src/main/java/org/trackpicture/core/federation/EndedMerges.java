@@ -1,11 +1,11 @@
 package org.trackpicture.core.federation;
 
-import org.trackpicture.core.facts.FormerMerges;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.FederatedFacts;
+import org.trackpicture.core.facts.FormerMerges;
 import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.MergeState.Phase;
 import org.trackpicture.core.facts.Scope;

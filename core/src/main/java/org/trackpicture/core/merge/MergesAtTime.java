@@ -1,12 +1,12 @@
 package org.trackpicture.core.merge;
 
-import org.trackpicture.core.facts.FormerMerges;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.trackpicture.core.facts.FormerMerges;
 import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.TrackFacts;
@@ -55,9 +55,9 @@ final class MergesAtTime {
   /** Returns the merges that the track {@code holderId} holds, with both of their ids. */
   private List<MergeState> listMerges(String holderId) {
     return getFacts(holderId).merges().stream()
-            .filter(merge -> !FormerMerges.isRecord(merge))
-.map(merge -> merge.moveMerge(holderId, ""))
-            .toList();
+        .filter(merge -> !FormerMerges.isRecord(merge))
+        .map(merge -> merge.moveMerge(holderId, ""))
+        .toList();
   }
 
   /** Returns whether the ids of {@code copy} were merged. Only the alias knows when that ended. */
@@ -98,7 +98,7 @@ final class MergesAtTime {
     String ownRootId = findRootId(trackId);
     return trackIds.stream()
         .filter(id -> !primaryIdsByAlias.containsKey(id) && !id.equals(ownRootId))
-.filter(id -> !FormerMerges.isReusedSince(getFacts(id), timeMillis))
+        .filter(id -> !FormerMerges.isReusedSince(getFacts(id), timeMillis))
         .toList();
   }
 

@@ -1,7 +1,5 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.track.Receipt;
-import org.trackpicture.core.track.Observation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
@@ -11,8 +9,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -279,7 +279,8 @@ class AlertCopiesTest extends SequencedTrack {
     submitRequest(createAlertWithoutFix(30));
     submitRequest(
         new Request.Drop(ID, 1, createOrigin(40)).addShownAlerts(getAttributes().alerts()));
-    Request late = new Receipt(Receipt.Channel.API, toMillis(50)).stampRequest(createAlert(20, SENSOR));
+    Request late =
+        new Receipt(Receipt.Channel.API, toMillis(50)).stampRequest(createAlert(20, SENSOR));
     assertThat(submitRequest(late)).isInstanceOf(Result.Superseded.class);
 
     submitRequest(createAlertWithoutFix(60));

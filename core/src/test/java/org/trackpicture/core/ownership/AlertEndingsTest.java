@@ -1,7 +1,5 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.track.RefusalReason;
-import org.trackpicture.core.track.TrackState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -20,9 +18,11 @@ import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Receipt;
+import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.ShownAlert;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.testing.ExpectedFailure;
 
 /** What ends an alert of a track without merges, and what does not. */
@@ -139,7 +139,8 @@ class AlertEndingsTest extends SequencedTrack {
     }
   }
 
-  private Result withdrawAt(int seconds, Receipt.Channel channel, int statedSeconds, boolean drops) {
+  private Result withdrawAt(
+      int seconds, Receipt.Channel channel, int statedSeconds, boolean drops) {
     setClusterTime(seconds);
     return submitRequest(
         new Receipt(channel, toMillis(seconds))

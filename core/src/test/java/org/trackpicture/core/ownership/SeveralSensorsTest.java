@@ -1,6 +1,5 @@
 package org.trackpicture.core.ownership;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Description;
@@ -16,7 +16,6 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Sensors with a bias report one object that moves north, under one id. */
 class SeveralSensorsTest {
@@ -86,7 +85,13 @@ class SeveralSensorsTest {
 
   /** The lagging source needs 800 m, divided by the speed, to reach the last shown position. */
   @ParameterizedTest
-  @CsvSource({"AIR, 200, true", "AIR, 20, true", "AIR, 20, false", "LAND, 10, true", "LAND, 10, false"})
+  @CsvSource({
+    "AIR, 200, true",
+    "AIR, 20, true",
+    "AIR, 20, false",
+    "LAND, 10, true",
+    "LAND, 10, false"
+  })
   void laggingSourceTakesOverFromASilentOneOnceItHasCaughtUp(
       Domain domain, double speed, boolean statesVelocity) {
     SequencedTrack track = new SequencedTrack();

@@ -1,6 +1,5 @@
 package org.trackpicture.lab.simulator;
 
-import org.trackpicture.core.facts.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.Scope;

@@ -31,7 +31,6 @@ import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.testing.ExpectedFailure;
 
 /**
  * The cases that {@link TrackModelTest} leaves open: contradictions, feeds, validities and races.
@@ -406,7 +405,13 @@ class MergedIdsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"separation, false", "separation, true", "merge, false", "merge, true", "reuse, true"})
+  @CsvSource({
+    "separation, false",
+    "separation, true",
+    "merge, false",
+    "merge, true",
+    "reuse, true"
+  })
   void lateDecisionsReachTheIdsOfTheirTimeAfterAFurtherChange(String change, boolean namesAlias) {
     String namedId = namesAlias ? aliasId : primaryId;
     String otherId = namesAlias ? primaryId : aliasId;

@@ -106,8 +106,6 @@ final class ModelledHistory {
     }
   }
 
-  
-
   private void applyAmendment(Request.Amendment request) {
     History id = model.getHistory(request.trackId());
     if (model.isLive(id)) {

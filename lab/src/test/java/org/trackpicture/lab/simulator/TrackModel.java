@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -157,7 +156,7 @@ final class TrackModel {
     if (alias.primary == null) {
       alias.primary = primary;
       alias.mergedAtMillis = timeMillis;
-      
+
     } else if (alias.primary != primary) {
       mergeTracks(alias.primary, primary, timeMillis);
     }
@@ -172,7 +171,7 @@ final class TrackModel {
   /** The id names another object from now on. */
   void reuseId(History history, long timeMillis) {
     releaseId(history, timeMillis);
-    
+
     history.alerts.clear();
     history.amendments.clear();
     history.namedAtMillis = 0;

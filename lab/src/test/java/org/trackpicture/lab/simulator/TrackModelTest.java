@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.trackpicture.testing.ExpectedFailure;
 
 /**
  * Compares three simulated posts with a {@link TrackModel} after each request of random histories,

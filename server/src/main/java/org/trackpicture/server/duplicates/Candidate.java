@@ -24,6 +24,8 @@ final class Candidate {
   /** Only satellite navigation is this accurate, and it has no bias of its own. */
   private static final double MAX_UNBIASED_ERROR_METRES = 10;
 
+  private static final double RECEIVER_ERROR_METRES = 5;
+
   private static final int MAX_SOURCE_COUNT = 32;
   private static final int MAX_DISTINCT_ID_COUNT = 16;
 
@@ -42,6 +44,7 @@ final class Candidate {
   private String source;
   private Trail trail;
   private int comparisonCount;
+  private boolean isOnlyTrackOfSource;
 
   // Copies of the track's values, which spare most comparisons their cache misses.
   private Domain domain = Domain.UNKNOWN;
@@ -152,8 +155,33 @@ final class Candidate {
    * An aircraft covers that distance within the error of a report's time.
    */
   boolean isNavigatingApartFrom(Candidate other, double distanceMetres) {
-    double ownMetres = track.attributes().getAccuracy().horizontalMetres();
-    double otherMetres = other.track.attributes().getAccuracy().horizontalMetres();
+    return isApartFrom(other, distanceMetres, getStatedErrorMetres(), other.getStatedErrorMetres());
+  }
+
+  /**
+   * As {@link #isNavigatingApartFrom}, but a source that has a single track and states no accuracy
+   * counts as such a receiver. It can also be a radar that sees one object.
+   */
+  boolean isProbablyApartFrom(Candidate other, double distanceMetres) {
+    return isApartFrom(other, distanceMetres, getLikelyErrorMetres(), other.getLikelyErrorMetres());
+  }
+
+  void setOnlyTrackOfSource(boolean isOnlyTrack) {
+    isOnlyTrackOfSource = isOnlyTrack;
+  }
+
+  private double getStatedErrorMetres() {
+    return track.attributes().getAccuracy().horizontalMetres();
+  }
+
+  private double getLikelyErrorMetres() {
+    return isOnlyTrackOfSource && Double.isNaN(getStatedErrorMetres())
+        ? RECEIVER_ERROR_METRES
+        : getStatedErrorMetres();
+  }
+
+  private boolean isApartFrom(
+      Candidate other, double distanceMetres, double ownMetres, double otherMetres) {
     return domain != Domain.AIR
         && other.domain != Domain.AIR
         && Math.max(ownMetres, otherMetres) <= MAX_UNBIASED_ERROR_METRES

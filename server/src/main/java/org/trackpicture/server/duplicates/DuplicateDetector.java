@@ -57,6 +57,11 @@ public final class DuplicateDetector {
     Candidate getPartner(Candidate candidate) {
       return candidate.equals(first) ? second : first;
     }
+
+    /** Returns the displacement from {@code candidate} to its partner. */
+    Offset getOffset(Candidate candidate) {
+      return candidate.equals(first) ? fit.offset() : fit.offset().reverseOffset();
+    }
   }
 
   private final Precision precision;
@@ -98,6 +103,7 @@ public final class DuplicateDetector {
   private void updateCandidates(Collection<TrackState> liveTracks) {
     Map<String, Candidate> previous = candidatesById;
     candidatesById = new HashMap<>(2 * liveTracks.size());
+    Map<String, Candidate> firstCandidatesBySource = new HashMap<>();
     for (TrackState track : liveTracks) {
       Candidate candidate =
           previous.computeIfAbsent(track.id(), id -> new Candidate(precision, track));
@@ -109,6 +115,11 @@ public final class DuplicateDetector {
         }
       }
       candidatesById.put(track.id(), candidate);
+      Candidate first = firstCandidatesBySource.putIfAbsent(candidate.getSource(), candidate);
+      candidate.setOnlyTrackOfSource(first == null);
+      if (first != null) {
+        first.setOnlyTrackOfSource(false);
+      }
     }
   }
 
@@ -186,13 +197,14 @@ public final class DuplicateDetector {
    * Returns whether {@code candidate} has a match that excludes {@code match}, or two others that
    * exclude each other, and neither is clearly the better one.
    */
-  private static boolean hasRival(Match match, Candidate candidate, List<Match> ownMatches) {
+  private boolean hasRival(Match match, Candidate candidate, List<Match> ownMatches) {
     for (Match chosen : ownMatches) {
       for (Match rival : ownMatches) {
         if (!rival.equals(chosen)
             && (chosen.equals(match) || (chosen.cost() < MAX_COST && chosen.cost() <= rival.cost()))
             && rival.cost() < chosen.cost() + RIVAL_MARGIN
-            && areTwoObjects(rival.getPartner(candidate), chosen.getPartner(candidate))) {
+            && (areTwoObjects(rival.getPartner(candidate), chosen.getPartner(candidate))
+                || (chosen.equals(match) && isInConvoy(match, rival, candidate)))) {
           return true;
         }
       }
@@ -204,6 +216,33 @@ public final class DuplicateDetector {
     return !first.canBeSameObject(second) || first.hasOtherNameThan(second);
   }
 
+  /**
+   * Three devices that keep their distances are a convoy, rather than three radars that each see
+   * nothing but one vehicle. Two devices that coincide are one vehicle's, even in a convoy.
+   */
+  private boolean isInConvoy(Match match, Match other, Candidate candidate) {
+    Offset toFirst = match.getOffset(candidate);
+    Offset toSecond = other.getOffset(candidate);
+    return areProbablyApart(match)
+        && areProbablyApart(
+            match.getPartner(candidate),
+            other.getPartner(candidate),
+            Math.hypot(
+                toFirst.northMetres() - toSecond.northMetres(),
+                toFirst.eastMetres() - toSecond.eastMetres()));
+  }
+
+  private boolean areProbablyApart(Match match) {
+    Offset offset = match.fit().offset();
+    return areProbablyApart(
+        match.first(), match.second(), Math.hypot(offset.northMetres(), offset.eastMetres()));
+  }
+
+  private boolean areProbablyApart(Candidate first, Candidate second, double distanceMetres) {
+    return first.isProbablyApartFrom(second, distanceMetres)
+        && biases.findBias(first, second) == null;
+  }
+
   /** Until the bias is learned, two objects at rest look like one object with a bias. */
   private boolean isCertain(Match match) {
     return match.fit().spanSeconds() >= CERTAIN_SPAN_SECONDS
@@ -211,6 +250,7 @@ public final class DuplicateDetector {
         && match.cost() + match.fit().driftCost() < CERTAIN_COST
         && !match.first().statesOtherCourseThan(match.second())
         && !match.first().hasOtherNameThan(match.second())
+        && !areProbablyApart(match)
         && !isChanceLikely(match)
         && (showsMotion(match) || biases.findBias(match.first(), match.second()) != null);
   }

@@ -8,6 +8,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.ownership.ShardLog;
@@ -157,7 +159,24 @@ class DuplicateDetectorTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "convoy-listed-as-duplicates", message = "suggested pairs")
+  void devicesOfOneVehicleAndTracksOfSmoothingRadarsAreSuggestedWithoutAccuracies() {
+    noiseMetres = 5;
+    statesAccuracy = false;
+    Description vehicle = new Description(Domain.LAND, null, null, null);
+    tracks.add(new Track("w1/radio", 0, 10, 0, vehicle));
+    tracks.add(new Track("w2/tablet", 3, 10, 0, vehicle));
+    tracks.add(new Track("w5/convoy1", 60, 10, 0, vehicle));
+    tracks.add(new Track("w6/convoy2", 120, 10, 0, vehicle));
+    for (String id : List.of("w3", "e3", "w4", "e4")) {
+      tracks.add(new Track(id, id.endsWith("3") ? 10_000 : 20_000, 10, 0, vehicle));
+    }
+
+    scanTracks();
+
+    assertThat(suggestedPairs).containsExactly("e3 w3", "e4 w4", "w1/radio w2/tablet");
+  }
+
+  @Test
   void convoyWithoutAccuraciesAndNamesIsNotSuggested() {
     noiseMetres = 5;
     statesAccuracy = false;
@@ -169,6 +188,22 @@ class DuplicateDetectorTest {
     scanTracks();
 
     assertThat(suggestedPairs).as("suggested pairs").isEmpty();
+  }
+
+  /** Two vehicles 300 m apart send the same reports as two radars with that bias on one vehicle. */
+  @ParameterizedTest
+  @CsvSource({"w2/second, 300", "e2/second, 0"})
+  void twoSourcesWithOneVehicleEachAreLeftToAnOperator(String secondId, double eastMetres) {
+    noiseMetres = 5;
+    statesAccuracy = false;
+    Description vehicle = new Description(Domain.LAND, null, null, null);
+    tracks.add(new Track("w1/first", 0, 20, 0, vehicle));
+    tracks.add(new Track(secondId, eastMetres, 20, 0, vehicle));
+
+    scanTracks();
+
+    assertThat(suggestedPairs).hasSize(1);
+    assertThat(certainPairs).isEmpty();
   }
 
   @Test
