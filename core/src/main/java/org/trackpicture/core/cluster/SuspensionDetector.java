@@ -6,7 +6,7 @@ import org.trackpicture.core.link.ClockReading;
 
 /**
  * A forward jump of the wall clock is either a step, or a suspension in which the monotonic clock
- * stopped. It counts as a suspension until cluster time has followed it, or a peer has confirmed
+ * stopped. It counts as a suspension until cluster time has followed all of it, or a peer has confirmed
  * the unchanged cluster time.
  */
 final class SuspensionDetector {
@@ -44,7 +44,7 @@ final class SuspensionDetector {
     }
     wallOffsetMillis = offsetMillis;
     if (jumpedAtMillis == NO_JUMP
-        || getSuspendedMillis(clusterOffsetMillis) < MIN_JUMP_MILLIS
+        || getSuspendedMillis(clusterOffsetMillis) == 0
         || readings.stream().anyMatch(reading -> confirmsTime(reading, clusterOffsetMillis))) {
       jumpedAtMillis = NO_JUMP;
       previousSkewMillis = Math.max(0, offsetMillis - clusterOffsetMillis);

@@ -47,7 +47,7 @@ final class LagIsReported implements Invariant {
     }
   }
 
-  private void checkLag(SimulatedProcess process) {
+  void checkLag(SimulatedProcess process) {
     if (history.isFenced(process.machine.postId)
         && process.getPost().getStatus().state() == PostStatus.State.CONNECTED) {
       fencedQuorumEndMillis = scheduler.getMillis() + CHECK_INTERVAL_MILLIS;

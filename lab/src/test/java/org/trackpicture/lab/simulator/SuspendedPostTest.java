@@ -11,8 +11,8 @@ class SuspendedPostTest {
   private ScriptedCluster script = ScriptedCluster.createWithRadio(2);
 
   /**
-   * {@link LagIsReported} first checks the post 250 to 500 ms after it resumes. The phase of the
-   * heartbeats decides whether its cluster time is corrected by then, so seeds are tried in turn.
+   * The lag must be right before, at and after the correction. The phase of the peers' heartbeats
+   * decides when that occurs, so seeds are tried until one has it within 250 ms.
    */
   @Test
   void postStatesItsLagOnceItsClusterTimeIsCorrected() {
@@ -21,14 +21,23 @@ class SuspendedPostTest {
       script = ScriptedCluster.createWithRadio(seed);
       Machine machine = script.cluster.getMachine(0);
       suspendUnderLoad(machine);
-      script.runForMillis(250);
+      runAndCheckLag(machine, 250);
       isCorrected = hasCorrectTime(machine);
-      script.runForMillis(1_250);
+      runAndCheckLag(machine, 1_250);
       assertThat(hasCorrectTime(machine)).as("corrected after 1.5 s with seed %d", seed).isTrue();
       script.runForMillis(3_750);
     }
 
     assertThat(isCorrected).as("cluster time is corrected 250 ms after a resume").isTrue();
+  }
+
+  private void runAndCheckLag(Machine machine, int durationMillis) {
+    for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
+      script.runForMillis(10);
+      for (Invariant invariant : script.cluster.invariants) {
+        if (invariant instanceof LagIsReported lagCheck) lagCheck.checkLag(machine.getProcess());
+      }
+    }
   }
 
   private boolean hasCorrectTime(Machine machine) {
@@ -56,7 +65,7 @@ class SuspendedPostTest {
     satellites.runForMillis(100);
 
     assertThat(getLagMillis(standby))
-        .isGreaterThanOrEqualTo(17_000 - LagIsReported.TOLERANCE_MILLIS);
+        .isGreaterThanOrEqualTo(17_000);
   }
 
   /** Until a peer answers, the post cannot tell a suspension from a step of its clock. */
