@@ -1,5 +1,6 @@
 package org.trackpicture.lab.agent;
 
+import org.trackpicture.core.cluster.ClusterSettings;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -302,6 +303,7 @@ public final class ConsolePicture {
           "got a " + (dropped ? "drop" : "leave") + " at version " + version);
     }
     if (dropped) {
+      checkUnsampledDrop(entry, version);
       entry.track.raiseNewest(new KnownTrack.Newest(version, true, 0, 0, 0));
       if (entry.historyIndex >= 0
           && recorder.claimValue(entry.historyIndex, version, Hashes.mixBits(version))) {
@@ -312,6 +314,19 @@ public final class ConsolePicture {
     logRemoval(entry, version);
     tracks.releaseHandle(handle);
     entry.version = version;
+  }
+
+  /** Only an expiry ends a track that no merge or federate concerns. */
+  private void checkUnsampledDrop(ShownTrack entry, long version) {
+    long ageMillis = recorder.run.startMillis() + nowMillis - entry.observedAtMillis;
+    if (entry.historyIndex < 0
+        && recorder.canOnlyExpire(entry.track.id)
+        && ageMillis + ClusterSettings.MAX_FUTURE_MILLIS < recorder.run.lab().expiryMillis()) {
+      addViolation(
+          ViolationKind.UNEXPLAINED_DROP,
+          entry,
+          "got a drop at version " + version + ", at an age of " + ageMillis + " ms");
+    }
   }
 
   private void applyJson(JsonNode message) {

@@ -174,6 +174,11 @@ public final class Recorder {
         && !trackId.contains(UrgentRequests.ID_PART);
   }
 
+  boolean canOnlyExpire(String trackId) {
+    return trackId.contains(UrgentRequests.ID_PART)
+        || (run.objectCount() == 0 && !isBorderTrack(trackId));
+  }
+
   boolean isBorderTrack(String trackId) {
     return hasBorders && trackId.contains(Border.ID_PART);
   }

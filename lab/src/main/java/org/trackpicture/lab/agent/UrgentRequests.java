@@ -65,13 +65,18 @@ public final class UrgentRequests {
     }
     String prefix =
         random.nextBoolean() ? "" : recorder.run.getPostName(random.nextInt(postCount)) + "/";
+    String trackId = prefix + ID_PART + sentMillis;
     transport.submitUrgentRequest(
         new Submission(
             postIndex,
-            prefix + ID_PART + sentMillis,
+            trackId,
             random.nextBoolean(),
             recorder.run.startMillis() + sentMillis),
         isSaved -> {
+          if (isSaved) {
+            // Every final picture must then have the track, unless it has expired.
+            recorder.getTrack(trackId).raiseSavedVersion(1);
+          }
           if (!router.hasLastingFault(postIndex)) {
             recorder.writer.addEvent(
                 new Event.UrgentResult(clock.getAsInt(), postIndex, sentMillis, isSaved));

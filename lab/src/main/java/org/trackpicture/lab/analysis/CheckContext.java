@@ -14,16 +14,19 @@ record CheckContext(
     FaultTimeline faults,
     PostHealth health,
     Merges merges,
+    AliasTombstones aliasTombstones,
     Violations violations,
     int clockErrorMillis) {
   static CheckContext create(History history, int clockErrorMillis) {
     FaultTimeline faults =
         new FaultTimeline(history.run(), history.getEvents(Event.FaultApplied.class));
+    Merges merges = new Merges(history);
     return new CheckContext(
         history,
         faults,
         new PostHealth(history.run().lab(), faults),
-        new Merges(history),
+        merges,
+        new AliasTombstones(history, merges),
         new Violations(),
         clockErrorMillis);
   }

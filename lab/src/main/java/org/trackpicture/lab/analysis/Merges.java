@@ -26,9 +26,11 @@ final class Merges {
   private final Map<String, List<Event.MergeSeen>> mergesByAlias = new HashMap<>();
   private final List<TrackHistory> unassignedAliases = new ArrayList<>();
   private final boolean mergesByMotion;
+  private final boolean isSampled;
 
   Merges(History history) {
     mergesByMotion = history.run().lab().autoMerge();
+    isSampled = history.run().sampling() > 1;
     if (history.run().objectCount() == 0) {
       return;
     }
@@ -53,11 +55,24 @@ final class Merges {
     ids.forEach(id -> relatedIdsById.computeIfAbsent(id, unused -> new ArrayList<>()).addAll(ids));
   }
 
-  /** The greater of two ids becomes the alias. */
-  boolean canBeAlias(String trackId) {
-    return mergesByMotion
-        || relatedIdsById.getOrDefault(trackId, List.of()).stream()
-            .anyMatch(other -> other.compareTo(trackId) < 0);
+  /** Returns the other ids of the object of {@code trackId}, and those that results have named. */
+  Stream<TrackHistory> listRelatedTracks(String trackId) {
+    return relatedIdsById.getOrDefault(trackId, List.of()).stream()
+        .flatMap(id -> Stream.ofNullable(tracksById.get(id)));
+  }
+
+  /** Returns whether a track that the history omits can be the primary of {@code trackId}. */
+  boolean canHaveUnsampledPrimary(String trackId) {
+    return isSampled
+        && (mergesByMotion
+            || relatedIdsById.getOrDefault(trackId, List.of()).stream()
+                .anyMatch(other -> other.compareTo(trackId) < 0 && !tracksById.containsKey(other)));
+  }
+
+  /** Returns whether a result between the two times named a new primary of {@code aliasId}. */
+  boolean namesPrimary(String aliasId, int fromMillis, int toMillis) {
+    return mergesByAlias.getOrDefault(aliasId, List.of()).stream()
+        .anyMatch(merge -> fromMillis <= merge.atMillis() && merge.atMillis() <= toMillis);
   }
 
   /** Returns the other tracks whose positions {@code trackId} can show. */

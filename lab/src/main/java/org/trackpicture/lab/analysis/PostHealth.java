@@ -75,17 +75,23 @@ final class PostHealth {
     return isQuorum(postIndex -> isHealthy(postIndex, fromMillis, toMillis));
   }
 
+  boolean isEveryPostHealthy(int fromMillis, int toMillis) {
+    return IntStream.range(0, lab.posts().size())
+        .allMatch(postIndex -> isHealthy(postIndex, fromMillis, toMillis));
+  }
+
   /** A member that has restarted since {@code grant} no longer holds its role. */
-  boolean hasHealthyMember(Event.GrantSeen grant, int fromMillis, int toMillis) {
+  long countHealthyMembers(Event.GrantSeen grant, int fromMillis, int toMillis) {
     return grant.listMembers().stream()
-        .anyMatch(
+        .filter(
             postIndex ->
                 isHealthy(postIndex, fromMillis, toMillis)
                     && outagesByPost.get(postIndex).stream()
                         .noneMatch(
                             outage ->
                                 outage.kind() == Outage.Kind.STOPPED
-                                    && outage.overlaps(grant.atMillis(), toMillis)));
+                                    && outage.overlaps(grant.atMillis(), toMillis)))
+        .count();
   }
 
   private boolean isQuorum(IntPredicate isIncluded) {

@@ -16,7 +16,8 @@ import org.trackpicture.lab.history.ViolationKind;
 
 /**
  * Checks liveness: while a member of a shard's group is healthy and a quorum is, the shard saves
- * reports of healthy posts within 5 s. Each new fault at a member starts that time again.
+ * reports of healthy posts within 5 s. Each new fault at a member starts that time again. An intact
+ * group needs no quorum.
  */
 final class StallAnalyzer {
   private static final int WINDOW_STEP_MILLIS = 100;
@@ -65,7 +66,8 @@ final class StallAnalyzer {
           reportIndex < reports.size() && reports.get(reportIndex).sentMillis() <= nextSaveMillis;
           reportIndex++) {
         Submission report = reports.get(reportIndex);
-        if (report.sentMillis() > observedUntilMillis) {
+        if (report.sentMillis() > observedUntilMillis
+            && analyzer.canHaveResumed(observedUntilMillis, report.sentMillis(), waitingUntilMillis)) {
           analyzer.addStall(startMillis, waitingUntilMillis);
           startMillis = report.sentMillis();
         }
@@ -80,6 +82,19 @@ final class StallAnalyzer {
       previousSaveMillis = nextSaveMillis;
     }
     return analyzer.stalls;
+  }
+
+  /**
+   * Returns whether a stall can have ended while no waiting report's post was healthy: that lasted
+   * too long to tell, or the shard saved a report of any post after {@code waitingUntilMillis}.
+   */
+  private boolean canHaveResumed(int fromMillis, int toMillis, int waitingUntilMillis) {
+    return (long) toMillis - fromMillis > Limits.TAKEOVER_MILLIS
+        || shard
+            .getSubmissions()
+            .filter(report -> report.outcome() == Outcome.SAVED)
+            .mapToInt(StallAnalyzer::getEndMillis)
+            .anyMatch(savedMillis -> waitingUntilMillis < savedMillis && savedMillis <= toMillis);
   }
 
   private static int getEndMillis(Submission report) {
@@ -111,7 +126,7 @@ final class StallAnalyzer {
             .addViolation(
                 fromMillis,
                 ViolationKind.SHARD_STALLED,
-                () -> description + ", although a member of its group and a quorum were healthy");
+                () -> description + ", although its whole group, or a member and a quorum, were healthy");
         return;
       }
       excuses.add(excuse);
@@ -122,15 +137,19 @@ final class StallAnalyzer {
   /** Returns why the shard need not save between the two times, or null if it must. */
   private @Nullable String findExcuse(int fromMillis, int toMillis) {
     List<Event.GrantSeen> grants = shard.getPossibleGrants(fromMillis, toMillis);
-    if (grants.isEmpty()) {
-      return "no grant was known";
-    }
-    if (!context.health().hasHealthyQuorum(fromMillis, toMillis)) {
-      return "no quorum was healthy";
+    PostHealth health = context.health();
+    if (grants.isEmpty() && !health.isEveryPostHealthy(fromMillis, toMillis)) {
+      return "no grant was known, and a post that can have been a member was unhealthy";
     }
     for (Event.GrantSeen grant : grants) {
-      if (!context.health().hasHealthyMember(grant, fromMillis, toMillis)) {
-        return "no member of " + context.getRun().formatMembers(grant) + " was healthy";
+      long healthyCount = health.countHealthyMembers(grant, fromMillis, toMillis);
+      String members = context.getRun().formatMembers(grant);
+      if (healthyCount == 0) {
+        return "no member of " + members + " was healthy";
+      }
+      if (healthyCount < grant.listMembers().size()
+          && !health.hasHealthyQuorum(fromMillis, toMillis)) {
+        return "no quorum was healthy to replace an unhealthy member of " + members;
       }
     }
     return grants.stream()

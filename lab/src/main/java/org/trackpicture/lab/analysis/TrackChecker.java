@@ -33,12 +33,6 @@ final class TrackChecker {
   private static final double COARSE_ACCURACY_RATIO = 5;
   private static final double GOOD_ACCURACY_METRES = 10;
 
-  /** A merge begins, is listed by its primary, and is completed. */
-  private static final int MERGE_VERSION_COUNT = 3;
-
-  /** A separation begins and is completed, and another merge can follow it. */
-  private static final int SEPARATION_VERSION_COUNT = 2;
-
   private final CheckContext context;
   private final TrackHistory track;
   private final RoundingRule rounding;
@@ -152,7 +146,7 @@ final class TrackChecker {
     long ageMillis =
         (long) drop.savedMillis() + context.clockErrorMillis() - previous.getObservedMillis();
     if (ageMillis < context.getRun().lab().expiryMillis()
-        && !context.merges().canBeAlias(track.id())) {
+        && !context.aliasTombstones().isAlias(track, drop.version())) {
       addViolation(
           drop.savedMillis(),
           ViolationKind.UNEXPLAINED_DROP,
@@ -167,8 +161,7 @@ final class TrackChecker {
         Generations.getGeneration(previous.version())
             == Generations.getGeneration(update.version());
     if (update.getObservedMillis() < previous.getObservedMillis()) {
-      if (!separations.explainsFall(
-          updatesByVersion.headMap(update.version()).values(), update.getObservedMillis())) {
+      if (!separations.explainsFall(updatesByVersion.headMap(update.version()).values(), update)) {
         addViolation(update.savedMillis(), ViolationKind.OBSERVATION_WENT_BACK, detail);
       }
     } else if (update.getObservedMillis() == previous.getObservedMillis()
@@ -184,14 +177,11 @@ final class TrackChecker {
 
   /** The steps of a merge change nothing that the recorded stream shows. */
   private boolean canBeMerge(SavedUpdate update) {
-    if (update.submission() != null) {
-      return false;
-    }
-    long maxCount = MERGE_VERSION_COUNT * context.merges().listPossibleAliases(track.id()).count();
-    return ++unchangedVersionCount <= maxCount
-        || unchangedVersionCount
-            <= maxCount
-                + (SEPARATION_VERSION_COUNT + MERGE_VERSION_COUNT) * separations.countReturns();
+    return update.submission() == null
+        && (separations.claimStep(update.savedMillis())
+            || ++unchangedVersionCount
+                <= Separations.MERGE_VERSION_COUNT
+                    * context.merges().listPossibleAliases(track.id()).count());
   }
 
   private static boolean changesAttributes(SavedUpdate previous, SavedUpdate update) {
@@ -253,14 +243,18 @@ final class TrackChecker {
 
   /** A separated id shows its latest report, even if that had not moved the merged track. */
   private boolean followsSeparation(ShownUpdate shown) {
+    SavedUpdate first = Objects.requireNonNull(updatesByVersion.get(shown.version()));
     for (SavedUpdate update :
         updatesByVersion.headMap(shown.version(), true).descendingMap().values()) {
       if (update.isDrop()) {
-        return context.merges().canBeAlias(track.id());
+        return context.aliasTombstones().isAlias(track, update.version());
       }
-      if (update.hasKnownPosition() && update.getObservedMillis() != shown.observedMillis()) {
-        return separations.explainsFall(List.of(update), shown.observedMillis())
-            && update.getObservedMillis() > shown.observedMillis();
+      if (update.hasKnownPosition()) {
+        if (update.getObservedMillis() != shown.observedMillis()) {
+          return update.getObservedMillis() > shown.observedMillis()
+              && separations.explainsFall(List.of(update), first);
+        }
+        first = update;
       }
     }
     return false;

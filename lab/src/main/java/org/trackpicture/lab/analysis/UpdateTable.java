@@ -38,12 +38,12 @@ final class UpdateTable {
   /** Whether each report's post was healthy from its sending to its first result. */
   final boolean[] healthyReports;
 
-  private final boolean hasMerges;
+  /** The indexes of the drops that end a track as an alias. */
+  private final BitSet aliasDrops = new BitSet();
 
   UpdateTable(CheckContext context, List<List<SavedUpdate>> updatesByTrack) {
     PostHealth health = context.health();
     List<TrackHistory> tracks = context.history().tracks();
-    hasMerges = context.getRun().objectCount() > 0;
     firstUpdate = new int[tracks.size() + 1];
     firstReport = new int[tracks.size() + 1];
     List<List<Submission>> reportsByTrack =
@@ -61,6 +61,12 @@ final class UpdateTable {
       firstReport[trackIndex + 1] =
           Math.addExact(firstReport[trackIndex], reportsByTrack.get(trackIndex).size());
       droppedTracks.set(trackIndex, !updates.isEmpty() && updates.get(updates.size() - 1).isDrop());
+      if (droppedTracks.get(trackIndex)) {
+        long dropVersion = updates.get(updates.size() - 1).version();
+        aliasDrops.set(
+            firstUpdate[trackIndex + 1] - 1,
+            context.aliasTombstones().isAlias(tracks.get(trackIndex), dropVersion));
+      }
     }
     versions = new long[firstUpdate[tracks.size()]];
     sentMillis = new int[versions.length];
@@ -98,7 +104,7 @@ final class UpdateTable {
    * dates an alias's drop, and a post that shows the alias delays it until the primary lists it.
    */
   int getEarliestDropMillis(int dropIndex) {
-    return hasMerges
+    return aliasDrops.get(dropIndex)
         ? Math.max(savedMillis[dropIndex - 1], savedMillis[dropIndex] - Limits.RESULT_MILLIS)
         : savedMillis[dropIndex];
   }

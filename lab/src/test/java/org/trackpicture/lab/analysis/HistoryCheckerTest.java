@@ -234,14 +234,16 @@ class HistoryCheckerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "true, 1000, 0",
+    "4000, 1000, 0",
     // The alias is still merged.
-    "false, 1000, 1",
+    ", 1000, 1",
+    // It returns only at a later separation.
+    "20000, 1000, 1",
     // The track has shown a later position of its own id.
-    "true, 500, 1"
+    "4000, 500, 1"
   })
   void acceptsEarlierObservationOnlyAtASeparation(
-      boolean aliasReturns, int ownMillis, int expectedCount, @TempDir Path directory)
+      @Nullable Integer returnMillis, int ownMillis, int expectedCount, @TempDir Path directory)
       throws IOException {
     history = new HistoryFixture(directory, 1);
     history.writer.addEvent(new Event.MergeSeen(3000, "twin", "track"));
@@ -251,7 +253,7 @@ class HistoryCheckerTest {
     history.showEverywhere(new Update(3, 2000), 3000);
     for (HistoryFixture.Console console : List.of(history.ospreyConsole, history.merlinConsole)) {
       console.showDrop(new Update(2, 0).withTrack("twin"), 3000);
-      if (aliasReturns) console.showUpdate(new Update(3, 2000).withTrack("twin"), 0, false, 4000);
+      if (returnMillis != null) console.showUpdate(new Update(3, 2000).withTrack("twin"), 0, false, returnMillis);
     }
 
     history.showEverywhere(new Update(4, ownMillis), 4000);
@@ -457,14 +459,41 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void namesWhyAStallIsNoViolation() throws IOException {
+  void findsStallOfAnIntactGroupWithoutAQuorum() throws IOException {
     for (String name : List.of("merlin", "harrier", "falcon")) {
+      history.addFault(9000, "flap " + name + " 1000");
+    }
+    addStall(9000);
+    assertViolations(ViolationKind.SHARD_STALLED);
+  }
+
+  /** Osprey's report fails before its fault, and merlin's after it. Each part is under 5 s. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinsTheStallsOfTwoIngressesUnlessTheShardSavedBetweenThem(boolean savesBetween)
+      throws IOException {
+    history.addGrant(0, 2, KESTREL, 3, "planned");
+    history.submitUpdate(new Update(0, 10_000), Outcome.REFUSED, 10_000);
+    history.addFault(12_000, "flap osprey 1000");
+    if (savesBetween) history.saveAndShow(new Update(2, 12_500).withOwner(2, KESTREL));
+    history.setIngressIndex(MERLIN);
+    history.submitUpdate(new Update(0, 14_000), Outcome.REFUSED, 14_000);
+    history.saveAndShow(new Update(3, 18_000).withOwner(2, KESTREL));
+    assertViolations(
+        Collections.nCopies(savesBetween ? 0 : 1, ViolationKind.SHARD_STALLED)
+            .toArray(ViolationKind[]::new));
+  }
+
+  @Test
+  void namesWhyAStallIsNoViolation() throws IOException {
+    for (String name : List.of("kestrel", "harrier", "falcon")) {
       history.addFault(9000, "flap " + name + " 1000");
     }
     addStall(9000);
     assertThat(assertViolations().violations().getExcusedStalls())
         .containsExactly(
-            "shard 0 saved no report of a healthy post from 10000 ms to 19000 ms: no quorum was healthy");
+            "shard 0 saved no report of a healthy post from 10000 ms to 19000 ms: no quorum was healthy"
+ + " to replace an unhealthy member of kestrel/osprey");
   }
 
   @Test
@@ -638,18 +667,19 @@ class HistoryCheckerTest {
   @ParameterizedTest
   @CsvSource({
     // The drop can have been saved before the status.
-    "1, 2000, 9000, 0",
+    "true, 2000, 9000, 0",
     // The alias was still updated after the status.
-    "1, 8500, 9000, 1",
+    "true, 8500, 9000, 1",
     // No post delays a drop for so long.
-    "1, 2000, 13100, 1",
+    "true, 2000, 13100, 1",
     // Only an alias's drop is delayed.
-    "0, 2000, 9000, 1"
+    "false, 2000, 9000, 1"
   })
   void checksLagOfConsoleThatNeverShowedAlias(
-      int objectCount, int updateMillis, int dropMillis, int expectedCount, @TempDir Path directory)
+      boolean isAlias, int updateMillis, int dropMillis, int expectedCount, @TempDir Path directory)
       throws IOException {
-    history = new HistoryFixture(directory, objectCount);
+    history = new HistoryFixture(directory, 1);
+    if (isAlias) history.writer.addEvent(new Event.MergeSeen(dropMillis, "track", "primary"));
     for (Update update : List.of(FIRST, new Update(2, updateMillis))) {
       history.submitUpdate(update, Outcome.SAVED, update.observedMillis());
       history.ospreyConsole.showUpdate(update, update.observedMillis() + 400);

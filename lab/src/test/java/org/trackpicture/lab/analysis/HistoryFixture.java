@@ -35,7 +35,7 @@ final class HistoryFixture {
   static final int MERLIN = 2;
   static final int END_MILLIS = 200_000;
   static final int EXPIRY_MILLIS = 500;
-  private static final LabSpec LAB = createLab();
+  private static final LabSpec LAB = createLab(false);
   private static final ConsoleFilter NORTHERN_FILTER =
       new ConsoleFilter(-180_000, 60_000, 180_000, 90_000, -1);
 
@@ -180,6 +180,7 @@ final class HistoryFixture {
   private final Path directory;
   final Recorder recorder;
   private int resultDelayMillis = 600;
+  private int ingressIndex = OSPREY;
 
   HistoryFixture(Path directory) throws IOException {
     this(directory, 0);
@@ -187,6 +188,10 @@ final class HistoryFixture {
 
   /** A positive {@code objectCount} marks the load as one whose ids can merge. */
   HistoryFixture(Path directory, int objectCount) throws IOException {
+    this(directory, objectCount, false);
+  }
+
+  HistoryFixture(Path directory, int objectCount, boolean autoMerge) throws IOException {
     this.directory = directory;
     HistoryHeader.Run run =
         new HistoryHeader.Run(
@@ -198,7 +203,7 @@ final class HistoryFixture {
             0,
             150_000,
             1,
-            LAB,
+            createLab(autoMerge),
             List.of(""),
             Map.of(),
             objectCount);
@@ -224,6 +229,10 @@ final class HistoryFixture {
    */
   void setResultDelayMillis(int resultDelayMillis) {
     this.resultDelayMillis = resultDelayMillis;
+  }
+
+  void setIngressIndex(int ingressIndex) {
+    this.ingressIndex = ingressIndex;
   }
 
   void submitUpdate(Update update, Outcome outcome, int atMillis) {
@@ -252,7 +261,7 @@ final class HistoryFixture {
     recorder.addSubmission(
         update.trackId(),
         new Submission(
-            OSPREY,
+            ingressIndex,
             0,
             atMillis,
             atMillis,
@@ -310,7 +319,7 @@ final class HistoryFixture {
     return Analysis.analyzeHistory(History.loadHistory(List.of(directory), List.of()), 0);
   }
 
-  private static LabSpec createLab() {
+  private static LabSpec createLab(boolean autoMerge) {
     List<LabPost> posts =
         IntStream.range(0, 5)
             .mapToObj(
@@ -324,6 +333,6 @@ final class HistoryFixture {
                         index == OSPREY ? new LinkProfile(256, 25, 0) : null,
                         ""))
             .toList();
-    return new LabSpec(posts, false, Precision.STANDARD, EXPIRY_MILLIS, 2, false, false);
+    return new LabSpec(posts, false, Precision.STANDARD, EXPIRY_MILLIS, 2, autoMerge, false);
   }
 }
