@@ -68,10 +68,7 @@ public final class UrgentRequests {
     String trackId = prefix + ID_PART + sentMillis;
     transport.submitUrgentRequest(
         new Submission(
-            postIndex,
-            trackId,
-            random.nextBoolean(),
-            recorder.run.startMillis() + sentMillis),
+            postIndex, trackId, random.nextBoolean(), recorder.run.startMillis() + sentMillis),
         isSaved -> {
           if (isSaved) {
             // Every final picture must then have the track, unless it has expired.

@@ -1,13 +1,13 @@
 package org.trackpicture.lab.analysis;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import java.util.function.IntPredicate;
-import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.history.ShownUpdate;
 import org.trackpicture.lab.history.Submission;
 import org.trackpicture.lab.history.TrackHistory;
@@ -57,7 +57,9 @@ final class Separations {
     return context.merges().listPossibleAliases(track.id());
   }
 
-  /** Returns whether an id has returned with the position of {@code update}, at an accepted time. */
+  /**
+   * Returns whether an id has returned with the position of {@code update}, at an accepted time.
+   */
   private boolean hasLeft(SavedUpdate update, IntPredicate isAcceptedMillis) {
     return listAliases()
         .flatMap(alias -> listReturnsWithPosition(alias, update))

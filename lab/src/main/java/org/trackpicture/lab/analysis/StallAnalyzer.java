@@ -67,7 +67,8 @@ final class StallAnalyzer {
           reportIndex++) {
         Submission report = reports.get(reportIndex);
         if (report.sentMillis() > observedUntilMillis
-            && analyzer.canHaveResumed(observedUntilMillis, report.sentMillis(), waitingUntilMillis)) {
+            && analyzer.canHaveResumed(
+                observedUntilMillis, report.sentMillis(), waitingUntilMillis)) {
           analyzer.addStall(startMillis, waitingUntilMillis);
           startMillis = report.sentMillis();
         }
@@ -126,7 +127,9 @@ final class StallAnalyzer {
             .addViolation(
                 fromMillis,
                 ViolationKind.SHARD_STALLED,
-                () -> description + ", although its whole group, or a member and a quorum, were healthy");
+                () ->
+                    description
+                        + ", although its whole group, or a member and a quorum, were healthy");
         return;
       }
       excuses.add(excuse);

@@ -2,14 +2,15 @@ package org.trackpicture.lab.simulator;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.AlertKind;
-import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
@@ -27,6 +28,9 @@ final class MergesConverge implements Invariant {
   private final List<List<String>> idsByObject;
   private final List<Submission> submissions = new ArrayList<>();
   private long convergingSinceMillis;
+
+  /** The labels that each post has shown during the present wait for convergence. */
+  private final Map<Machine, Set<String>> shownLabelsByMachine = new HashMap<>();
 
   MergesConverge(SimulatedCluster cluster, List<List<String>> idsByObject) {
     this.cluster = cluster;
@@ -51,6 +55,7 @@ final class MergesConverge implements Invariant {
     convergingSinceMillis = cluster.scheduler.getTrueWallMillis();
     // The last decisions get their results first.
     cluster.scheduler.runForMillis(5_000);
+    shownLabelsByMachine.clear();
     if (!cluster.scheduler.runUntil(
         () -> findObstacle(machines) == null, 250, Convergence.TIMEOUT_MILLIS))
       throw createViolation(Objects.requireNonNull(findObstacle(machines)));
@@ -58,6 +63,7 @@ final class MergesConverge implements Invariant {
 
   private @Nullable String findObstacle(List<Machine> machines) {
     machines.forEach(Machine::startProcess);
+    machines.forEach(this::recordShownLabels);
     for (Machine machine : machines) {
       Map<String, TrackState> tracksById = new HashMap<>();
       for (String id : cluster.history.mergeableIds) {
@@ -70,6 +76,8 @@ final class MergesConverge implements Invariant {
       }
       for (String id : cluster.history.mergeableIds) {
         if (!tracksById.containsKey(id)) return machine + " does not show " + id;
+        if (!shownLabelsByMachine.getOrDefault(machine, Set.of()).contains(id))
+          return machine + " has never shown the label of " + id + " in " + tracksById.get(id);
       }
       for (TrackState track : tracksById.values()) {
         if (!getLabels(track).equals(getIds(track).stream().sorted().toList()))
@@ -97,13 +105,24 @@ final class MergesConverge implements Invariant {
     return ids;
   }
 
+  private void recordShownLabels(Machine machine) {
+    cluster.history.mergeableIds.stream()
+        .flatMap(id -> Stream.ofNullable(machine.getProcess().getPicture().get(id)))
+        .filter(track -> !track.dropped())
+        .flatMap(MergesConverge::listShownLabels)
+        .forEach(shownLabelsByMachine.computeIfAbsent(machine, unused -> new HashSet<>())::add);
+  }
+
+  private static Stream<String> listShownLabels(TrackState track) {
+    return Stream.concat(
+        Stream.of(track.attributes().label()),
+        track.attributes().getShownConflicts().stream()
+            .map(conflict -> Objects.requireNonNullElse(conflict.description().label(), "")));
+  }
+
   /** Each id is reported with itself as its label. */
   private List<String> getLabels(TrackState track) {
-    List<String> labels = new ArrayList<>(List.of(track.attributes().label()));
-    for (Conflict conflict : track.attributes().getShownConflicts())
-      labels.add(Objects.requireNonNullElse(conflict.description().label(), ""));
-    listLapsedLabels(track).forEach(labels::add);
-    return labels.stream().sorted().toList();
+    return Stream.concat(listShownLabels(track), listLapsedLabels(track)).sorted().toList();
   }
 
   /** With a short expiry time, a label lapses between two reports of a sensor that still arrive. */

@@ -95,9 +95,6 @@ final class SingleValuePerVersion implements Invariant {
     return request instanceof Request.Report report ? report : null;
   }
 
-  /**
-   * A saved request has moved the track, or changed its view, with which a version gets all facts.
-   */
   /** A saved clearing removes the local label, and so shows a federate's later one. */
   private static boolean isClearedBeforeFederatesLabel(
       Request.Amendment amendment, TrackState track) {
@@ -109,6 +106,9 @@ final class SingleValuePerVersion implements Invariant {
             .anyMatch(held -> held.decisions().labelOrigin().equals(amendment.origin()));
   }
 
+  /**
+   * A saved request has moved the track, or changed its view, with which a version gets all facts.
+   */
   private boolean hasEffect(Request request, Result.Saved saved, TrackState track) {
     Request.Report report = findReport(request);
     if (report != null && !saved.omitsPosition())

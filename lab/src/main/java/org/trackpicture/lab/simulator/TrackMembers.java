@@ -56,8 +56,13 @@ record TrackMembers(Map<String, Set<Link>> pathsById, Set<Link> links, String po
 
   /** Returns whether the {@code later} version can have an earlier position than this one. */
   boolean hasPositionLeft(TrackMembers later) {
-    return !isKeptIn(positionId, later)
-        && !(pathsById.equals(later.pathsById) && links.equals(later.links));
+    return !isKeptIn(positionId, later) && hasMergeEnded(later);
+  }
+
+  /** A merge that began and ended between the two versions leaves only an inactive link. */
+  private boolean hasMergeEnded(TrackMembers later) {
+    return links.stream().anyMatch(link -> link.isActive() && !later.links.contains(link))
+        || later.links.stream().anyMatch(link -> !link.isActive() && !links.contains(link));
   }
 
   /** Returns since when {@code trackId} is merged into {@code rootId}, or the maximum. */

@@ -253,7 +253,8 @@ class HistoryCheckerTest {
     history.showEverywhere(new Update(3, 2000), 3000);
     for (HistoryFixture.Console console : List.of(history.ospreyConsole, history.merlinConsole)) {
       console.showDrop(new Update(2, 0).withTrack("twin"), 3000);
-      if (returnMillis != null) console.showUpdate(new Update(3, 2000).withTrack("twin"), 0, false, returnMillis);
+      if (returnMillis != null)
+        console.showUpdate(new Update(3, 2000).withTrack("twin"), 0, false, returnMillis);
     }
 
     history.showEverywhere(new Update(4, ownMillis), 4000);
@@ -493,7 +494,7 @@ class HistoryCheckerTest {
     assertThat(assertViolations().violations().getExcusedStalls())
         .containsExactly(
             "shard 0 saved no report of a healthy post from 10000 ms to 19000 ms: no quorum was healthy"
- + " to replace an unhealthy member of kestrel/osprey");
+                + " to replace an unhealthy member of kestrel/osprey");
   }
 
   @Test

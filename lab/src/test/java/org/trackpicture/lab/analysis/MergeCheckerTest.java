@@ -88,8 +88,10 @@ class MergeCheckerTest {
     assertViolationCount(ViolationKind.DUPLICATE_UPDATE, expectedCount);
   }
 
-  /** The history omits the tracks of alerts and decisions, so each console checks them. The
-   * fixture's expiry time is below the allowance for clocks, so an early drop needs a future date. */
+  /**
+   * The history omits the tracks of alerts and decisions, so each console checks them. The
+   * fixture's expiry time is below the allowance for clocks, so an early drop needs a future date.
+   */
   @ParameterizedTest
   @CsvSource({"40000, 2", "20000, 0"})
   void acceptsDropOfAnAlertOnlyAtItsExpiry(int observedMillis, int expectedCount)

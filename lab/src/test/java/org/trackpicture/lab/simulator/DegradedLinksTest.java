@@ -100,6 +100,19 @@ class DegradedLinksTest {
     assertNearlyAllAcceptedOrRefused(loaded, 5_000);
   }
 
+  /** The copies for the home shards' return start about 5 s before their grants. */
+  @Test
+  @ExpectedFailure(bug = "slow-link-results-unknown", message = "accepted or refused reports")
+  void overloadedSlowLinkAcceptsOrRefusesNearlyEveryReportFrom25SecondsAfterItsFall() {
+    for (long seed = 1; seed <= 4; seed++) {
+      LoadedCluster loaded = startWithOverloadedSlowLink(seed);
+      loaded.runForMillis(25_000);
+
+      assertNearlyAllAcceptedOrRefused(loaded, 5_000);
+      assertNearlyAllAcceptedOrRefused(loaded, 10_000);
+    }
+  }
+
   private static long countSlowPostShards(LoadedCluster loaded) {
     return loaded.getGrants().stream().filter(grant -> grant.owner().postId() == 2).count();
   }

@@ -79,17 +79,20 @@ class PlacementTest {
 
     loaded.runForMillis(6_000);
 
-    List<Long> mirrorCounts =
-        loaded.cluster.getMachines().subList(0, 16).stream()
-            .map(
-                machine ->
-                    LoadedCluster.getStatus(machine)
-                        .counters()
-                        .getOrDefault("picture_mirrors_started", 0L))
-            .toList();
+    List<Long> mirrorCounts = listFastPostCounts(loaded, "picture_mirrors_started");
     // The eight posts that are no relay share the sixteen mirrors.
     assertThat(mirrorCounts).allMatch(count -> count <= 2);
     assertThat(mirrorCounts.stream().mapToLong(count -> count).sum()).isEqualTo(16);
+    // Each of the two mirrored streams adds 60 to 100% to the bytes of the logs.
+    List<Long> byteCounts = listFastPostCounts(loaded, "link_received_picture_bytes");
+    assertThat((double) Collections.max(byteCounts) / Collections.min(byteCounts))
+        .isBetween(2.2, 3.0);
+  }
+
+  private static List<Long> listFastPostCounts(LoadedCluster loaded, String counterName) {
+    return loaded.cluster.getMachines().subList(0, 16).stream()
+        .map(machine -> LoadedCluster.getStatus(machine).counters().getOrDefault(counterName, 0L))
+        .toList();
   }
 
   @Test

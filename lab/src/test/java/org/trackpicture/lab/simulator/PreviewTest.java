@@ -46,12 +46,10 @@ class PreviewTest {
     radio = loaded.cluster.getMachine(FAST_POST_COUNT);
     loaded.cluster.invariants.add(new ShownAtAFastPostFirst());
     loaded.runForMillis(19_000);
-    // Only a stream that has finished its first load takes previews.
-    loaded.cluster.scheduler.runUntil(
-        () -> LoadedCluster.getStatus(radio).picture().lagMillis() < 1_500, 500, 30_000);
     long frameCount = getCount(radio, "picture_previews_received");
     loaded.runForMillis(1_000);
     relay = LoadedClusters.getRelay(loaded, radio);
+    // Only a stream that has finished its first load takes previews.
     assertThat(getCount(radio, "picture_previews_received")).isGreaterThan(frameCount);
   }
 
@@ -110,7 +108,7 @@ class PreviewTest {
   @Test
   void backupDoesNotReleaseThePreviewsOfAFencedOwner() {
     long discardedCount = 0;
-    for (long seed : new long[] {1, 2, 4}) {
+    for (long seed = 1; seed <= 4; seed++) {
       startCluster(seed);
 
       fenceAnOwner(Machine::crashProcess);
@@ -126,7 +124,7 @@ class PreviewTest {
 
   @Test
   void radioIsCurrentFifteenSecondsAfterTheLossOfAnOwnerAndItsRelay() {
-    for (long seed : new long[] {1, 2, 4}) {
+    for (long seed = 1; seed <= 4; seed++) {
       startCluster(seed);
 
       fenceAnOwner(Machine::crashProcess);

@@ -5,6 +5,8 @@ import static org.trackpicture.lab.simulator.LinkClass.SATELLITE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
@@ -38,11 +40,12 @@ class RadioCatchUpTest {
     assertThat(loaded.cluster.scheduler.runUntil(() -> ownsShard(loaded), 100, 20_000)).isTrue();
   }
 
-  @Test
-  void updatesAfterTheCatchUpOfARelayDoNotWaitForItsBacklog() {
+  /** The votes of so small a cluster take up to a third of a voter's link. */
+  @ParameterizedTest
+  @CsvSource({"false, 3000", "true, 4000"})
+  void updatesAfterTheCatchUpOfARelayDoNotWaitForItsBacklog(boolean isVoter, int maxLagMillis) {
     List<LinkClass> links = LoadedClusters.createLinks(SATELLITE, RADIO_ID, 0);
     links.add(new LinkClass("slow", 32, 25, 0.02));
-    // The votes of so small a cluster would take up to a third of this link, whatever its backlog.
     LoadedCluster loaded =
         new LoadedCluster(
             links,
@@ -50,7 +53,7 @@ class RadioCatchUpTest {
             5_000,
             1_000,
             2,
-            post -> post.id() == RADIO_ID ? createNonVoter(post) : post,
+            post -> post.id() == RADIO_ID && !isVoter ? createNonVoter(post) : post,
             1);
     Machine radio = loaded.cluster.getMachine(RADIO_ID);
     loaded.runForMillis(50_000);
@@ -70,7 +73,9 @@ class RadioCatchUpTest {
     loaded.runForMillis(12_000);
 
     assertThat(loaded.lagMeter.getLagMillis(radio).getTotalCount()).isGreaterThan(1_000);
-    assertThat(loaded.lagMeter.getLagMillis(radio).getValueAtPercentile(99)).isLessThan(3_000);
+    assertThat(loaded.lagMeter.getLagMillis(radio).getValueAtPercentile(99))
+        .as("p99 of the lag")
+        .isLessThan(maxLagMillis);
   }
 
   private static RosterPost createNonVoter(RosterPost post) {

@@ -64,8 +64,7 @@ class SuspendedPostTest {
     satellites.isolateMachines(standby);
     satellites.runForMillis(100);
 
-    assertThat(getLagMillis(standby))
-        .isGreaterThanOrEqualTo(17_000);
+    assertThat(getLagMillis(standby)).isGreaterThanOrEqualTo(17_000);
   }
 
   /** Until a peer answers, the post cannot tell a suspension from a step of its clock. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,16 +29,46 @@ final class TakeoverTimeTest {
   @ParameterizedTest
   @MethodSource("getDelaysMillis")
   void ownerIsLostWhileItReplacesItsStandby(int delayMillis) {
-    assertThat(measureOwnerLossDuringDrain(script -> script.standby, delayMillis))
+    ScriptedCluster script = ScriptedCluster.createSatellites(5, delayMillis);
+    startDrain(script, script.standby);
+    script.runForMillis(delayMillis);
+
+    assertThat(measureTakeoverMillis(script, script.owner, script.others.get(0)))
         .isBetween(1L, PROMISED_MILLIS);
   }
 
   @ParameterizedTest
   @MethodSource("getDelaysMillis")
   void ownerIsLostWhileItHandsOffItsShards(int delayMillis) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(5, delayMillis);
+    startDrain(script, script.owner);
+    script.runForMillis(delayMillis);
     // After 2 s, the drained owner can hold no role, so that no shard stalls.
-    assertThat(measureOwnerLossDuringDrain(script -> script.owner, delayMillis))
-        .isBetween(delayMillis < 2_000 ? 1L : 0L, PROMISED_MILLIS);
+    long minMillis = delayMillis < 2_000 || hasRole(script, script.owner) ? 1 : 0;
+
+    assertThat(measureTakeoverMillis(script, script.owner, script.others.get(0)))
+        .isBetween(minMillis, PROMISED_MILLIS);
+  }
+
+  private static boolean hasRole(ScriptedCluster script, Machine machine) {
+    return IntStream.range(0, script.cluster.getShardCount())
+        .anyMatch(shard -> script.cluster.getGrant(shard).getMemberIds().contains(machine.postId));
+  }
+
+  @Test
+  void ownerIsLostJustBeforeItHandsOffItsLastRole() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(5, 2_000);
+    long startMillis = script.cluster.scheduler.getMillis();
+    startDrain(script, script.owner);
+    assertThat(script.cluster.scheduler.runUntil(() -> !hasRole(script, script.owner), 10, 30_000))
+        .isTrue();
+
+    ScriptedCluster replay = ScriptedCluster.createSatellites(5, 2_000);
+    startDrain(replay, replay.owner);
+    replay.runForMillis(script.cluster.scheduler.getMillis() - startMillis - 10);
+
+    assertThat(measureTakeoverMillis(replay, replay.owner, replay.others.get(0)))
+        .isBetween(1L, PROMISED_MILLIS);
   }
 
   @ParameterizedTest
@@ -66,23 +95,17 @@ final class TakeoverTimeTest {
     ScriptedCluster script = new ScriptedCluster(links, ClusterLayout.DEFAULT_EXPIRY_MILLIS, 1);
     Machine radio = script.cluster.getMachine(48);
     long startBytes = getSentControlBytes(radio);
+    long startUplinkBytes = radio.uplink.getTransmittedBytes();
 
     assertThat(measureTakeoverMillis(script, script.getRelay(radio), radio))
         .isBetween(1L, PROMISED_MILLIS);
     // One phase of a vote of its own would take over 35 bytes for each of 48 voters.
     assertThat(getSentControlBytes(radio) - startBytes).isLessThan(48 * 35);
+    assertThat(radio.uplink.getTransmittedBytes() - startUplinkBytes).isLessThan(48_000);
   }
 
   private static long getSentControlBytes(Machine machine) {
     return ScriptedCluster.getStatus(machine).counters().get("link_sent_control_bytes");
-  }
-
-  private static long measureOwnerLossDuringDrain(
-      Function<ScriptedCluster, Machine> getDrained, int delayMillis) {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, delayMillis);
-    startDrain(script, getDrained.apply(script));
-    script.runForMillis(delayMillis);
-    return measureTakeoverMillis(script, script.owner, script.others.get(0));
   }
 
   private static void startDrain(ScriptedCluster script, Machine machine) {

@@ -15,6 +15,8 @@ import org.trackpicture.core.replication.FakePost;
 import org.trackpicture.core.track.ShardMap;
 
 class ApplyQueueTest {
+  private static final int MAX_SHARD_TRACK_COUNT = 360;
+
   private final FakeCluster cluster =
       new FakeCluster(new ShardMap(List.of(), 0, 32), FakeCluster.createLinkRates(6, 0));
   private final FakePost follower = cluster.getPost(5);
@@ -36,6 +38,13 @@ class ApplyQueueTest {
     follower.onShown = () -> cluster.nowMillis++;
     follower.runDueTasks();
     int firstCount = follower.shownById.size();
+    // The turns of all 32 shards have started together, and each poll finishes only one of them.
+    assertThat(firstCount).isBetween(1, MAX_SHARD_TRACK_COUNT);
+    while (follower.shownById.size() < 10_000) {
+      int shownCount = follower.shownById.size();
+      follower.dissemination.getLogs().applyReceivedEntries();
+      assertThat(follower.shownById.size() - shownCount).isBetween(1, MAX_SHARD_TRACK_COUNT);
+    }
     cluster.runUntilConverged(30_000);
     cluster.saveReports("other", 10_000);
     runWithoutFollower(500);

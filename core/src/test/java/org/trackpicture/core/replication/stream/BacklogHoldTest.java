@@ -141,6 +141,19 @@ class BacklogHoldTest {
     assertThat(takeFrame()).hasSize(2);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"WIDE", "ROUTINE"})
+  void linkThatIsNeverIdleDefersNothingWithoutACatchUp(Priority priority) {
+    for (long ageMillis = 20_000; ageMillis >= 4_900; ageMillis -= 100) {
+      addChange(priority, ageMillis + 50);
+      recordFrame(ageMillis);
+    }
+    addChange(priority, 4_500);
+    addChange(priority, 1_400);
+
+    assertThat(takeFrame()).hasSize(2);
+  }
+
   @Test
   void startOfASubscriberIsACatchUp() {
     keepLinkIdle();
