@@ -24,6 +24,8 @@ record GeoJsonPoint(double longitude, double latitude, double altitude, @Nullabl
         for (int axis = 0; parser.nextToken() != JsonToken.END_ARRAY; axis++) {
           if (axis < AXIS_COUNT && parser.currentToken().isNumeric()) {
             coordinates[axis] = parser.getDoubleValue();
+          } else if (axis < AXIS_COUNT && parser.currentToken() == JsonToken.VALUE_STRING) {
+            coordinates[axis] = parser.getValueAsDouble(Double.NaN);
           }
           parser.skipChildren();
         }

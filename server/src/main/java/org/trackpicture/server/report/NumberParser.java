@@ -20,6 +20,12 @@ final class NumberParser {
   private static final Set<String> PLACEHOLDERS =
       Set.of("", "na", "n/a", "#n/a", "<na>", "nan", "null", "\\n", "none", "unknown", "-");
 
+  private static final Pattern ROUNDED_ID = Pattern.compile("\\d([.,]\\d+)?E\\+\\d\\d");
+  private static final Pattern WHOLE_ID = Pattern.compile("\\d+[.,]0");
+  private static final String ROUNDING_MESSAGE =
+"has lost digits to scientific notation; save the column as whole numbers";
+
+  private boolean isTable;
   private boolean seenDecimalPoint;
   private boolean seenDecimalComma;
 
@@ -29,6 +35,23 @@ final class NumberParser {
   /** Files with another separator than the comma are written with either decimal mark. */
   void setColumnSeparator(char separator) {
     isPointDefault = separator == ',';
+    isTable = true;
+  }
+
+  /**
+   * Reads an id that a spreadsheet or a data frame can have taken for a number. Under the name
+   * {@code track_id}, which exports use, 7.0 and 7 are different ids.
+   */
+  String parseId(String text, String columnName) {
+    if (text.isEmpty() || !Character.isDigit(text.charAt(0))) {
+      return text;
+    }
+    if (isTable && text.indexOf('+') > 0 && ROUNDED_ID.matcher(text).matches()) {
+      throw new InvalidReportException(ReportField.TRACK_ID.publicName, text, ROUNDING_MESSAGE);
+    }
+    return !columnName.equals(ReportField.TRACK_ID.publicName) && WHOLE_ID.matcher(text).matches()
+        ? text.substring(0, text.length() - 2)
+        : text;
   }
 
   /** Returns whether {@code text} is what a spreadsheet or a database writes for no value. */
@@ -48,8 +71,7 @@ final class NumberParser {
     if (field.quantity == ReportField.Quantity.TIME && ROUNDED_TIME.matcher(text).matches()) {
       throw new InvalidReportException(
           field.publicName,
-          cell,
-          "has lost digits to scientific notation; save the column as whole numbers");
+cell, ROUNDING_MESSAGE);
     }
     boolean isCoordinate = field.isCoordinate();
     if (isCoordinate) {

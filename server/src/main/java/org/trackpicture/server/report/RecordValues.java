@@ -1,5 +1,6 @@
 package org.trackpicture.server.report;
 
+import java.util.Objects;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.OptionalLong;
@@ -102,6 +103,12 @@ final class RecordValues {
     if (hasValue(field)) {
       context.ignoredNames().addName(layout.getSource(field).name());
     }
+  }
+
+  /** {@code text} is the record's track id. */
+  String readTrackId(String text) {
+    String columnName = Objects.requireNonNullElse(getSourceName(ReportField.TRACK_ID), "");
+    return layout.getDialect().parseTrackId(context.numberParser().parseId(text, columnName));
   }
 
   /** Returns NaN if the value is absent or a placeholder. */

@@ -86,7 +86,7 @@ final class ReportBuilder {
       if (trackId == null) {
         throw createMissingError(ReportField.TRACK_ID);
       }
-      trackId = dialect.parseTrackId(trackId);
+      trackId = values.readTrackId(trackId);
       double latitude = Hemispheres.readCoordinate(values, ReportField.LAT);
       double longitude = Hemispheres.readCoordinate(values, ReportField.LON);
       Distress distress = qualifiers.findDistress();

@@ -141,6 +141,42 @@ class ProducerTableTest {
   }
 
   @Test
+  void geoJsonCoordinatesCanBeText() throws IOException {
+    ReadResult result =
+        readJson(
+            """
+            {"features":[{"id":"a","properties":{"time":1799832600},
+             "geometry":{"type":"Point","coordinates":["18.5",54,"30"]}}]}
+            """);
+
+    assertThat(result.formatRecords())
+        .containsExactly(
+            "a 2027-01-13T09:30:00Z 54.000 18.500 alt 30.0 speed NaN course NaN null null");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "id, 1001.0, 1001",
+    "id, 1001.5, 1001.5",
+    "track_id, 1001.0, 1001.0",
+    "icao24, 400123.0, icao:400123"
+  })
+  void wholeNumberOfADataFrameIsTheSameId(String column, String cell, String expectedId)
+      throws IOException {
+    ReadResult result = readCsv(column + ",time,lat,lon\n" + cell + ",1799832600,54,18\n");
+
+    assertThat(result.getOnlyReport().trackId()).isEqualTo(expectedId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"track_id", "device_id"})
+  void idThatASpreadsheetHasRoundedIsRefused(String column) throws IOException {
+    ReadResult result = readCsv(column + ",time,lat,lon\n3.56938E+14,1799832600,54,18\n");
+
+    assertThat(result.formatRecords()).singleElement().asString().contains("has lost digits");
+  }
+
+  @Test
   void projectedGeoJsonIsRefused() {
     assertThatThrownBy(
             () -> readJson("{\"crs\":{\"properties\":{\"name\":\"EPSG:3857\"}},\"features\":[]}"))
