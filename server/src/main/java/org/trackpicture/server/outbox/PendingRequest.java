@@ -20,10 +20,8 @@ public final class PendingRequest {
   /** With its share of the table's list, its listener and an unshared description. */
   private static final int BASE_BYTES = 320;
 
-  /** Names come last, because the report that has created their track can be gone. */
   static final Comparator<PendingRequest> SUBMISSION_ORDER =
-      Comparator.comparing((PendingRequest pending) -> pending.request instanceof Request.Naming)
-          .thenComparingLong(pending -> pending.sequenceNumber);
+      Comparator.comparingLong(pending -> pending.sequenceNumber);
 
   private static final Result UNKNOWN = new Result.Unknown();
 

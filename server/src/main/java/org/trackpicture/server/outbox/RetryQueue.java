@@ -3,7 +3,6 @@ package org.trackpicture.server.outbox;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -384,7 +383,7 @@ public final class RetryQueue implements AutoCloseable {
     // A name is invalid until its track exists, which a pending report can bring about.
     return refused.reason() == RefusalReason.INVALID
         && pending.request instanceof Request.Naming
-        && table.containsReport(pending.request.trackId());
+        && table.containsReportBefore(pending);
   }
 
   private SnapshotFile openFile(Path path, long minIntervalMillis, boolean isUrgent) {
@@ -402,7 +401,7 @@ public final class RetryQueue implements AutoCloseable {
     List<PendingRequest> stored =
         Stream.of(paths)
             .flatMap(path -> SnapshotFile.readRecords(path, PendingRequest::readFrom).stream())
-            .sorted(Comparator.comparingLong(pending -> pending.sequenceNumber))
+            .sorted(PendingRequest.SUBMISSION_ORDER)
             .toList();
     for (PendingRequest pending : stored) {
       sequenceNumber.set(pending.sequenceNumber);

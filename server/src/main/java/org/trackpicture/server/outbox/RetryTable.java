@@ -45,9 +45,9 @@ final class RetryTable {
     return isEmpty;
   }
 
-  synchronized boolean containsReport(String trackId) {
-    return requestsById.getOrDefault(trackId, List.of()).stream()
-        .anyMatch(pending -> pending.request instanceof Request.Report);
+  synchronized boolean containsReportBefore(PendingRequest later) {
+    return requestsById.getOrDefault(later.request.trackId(), List.of()).stream()
+        .anyMatch(pending -> pending.request instanceof Request.Report && pending.sequenceNumber < later.sequenceNumber);
   }
 
   /** Returns the ids by falling priority, and otherwise in the order of their arrival. */
@@ -94,10 +94,12 @@ final class RetryTable {
       return;
     } else {
       requests.add(pending);
-      requests.sort(Comparator.comparingLong(held -> held.sequenceNumber));
+      requests.sort(PendingRequest.SUBMISSION_ORDER);
     }
+    // A name needs the earlier report that creates its track.
     boolean isMinimal =
         !prioritiesByUrgentId.containsKey(trackId)
+ && requests.stream().noneMatch(held -> held.request instanceof Request.Naming)
             && (isOverloaded || evictionOrder.getByteCount() > capacityBytes / 2);
     compaction
         .findRedundant(requests, pending.getSource(), isMinimal && !pending.isEvent())

@@ -207,6 +207,20 @@ class FeedSubmitterTest {
     assertThat(sequenceRequests(retries).attributes().label()).isEqualTo("NAME");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"OWNER_UNREACHABLE", "OVERLOADED"})
+  void nameKeepsItsOrderAmongTheReports(RefusalReason reason) {
+    Request firstName = new Request.Naming("u", "observer", "BEFORE", NOW_MILLIS - 9_000);
+    Request secondName = new Request.Naming("u", "device", "AFTER", NOW_MILLIS - 7_000);
+    post.refusalReason = reason;
+    List.of(firstName, createPosition("radar", -8, null), secondName).forEach(this::submitRequest);
+    for (int second = -6; second < 0; second++) {
+      submitRequest(createPosition("radar", second, null));
+    }
+
+    assertThat(sequenceRequests(retryRequests()).attributes().label()).isEqualTo("AFTER");
+  }
+
   @Test
   void reusedIdKeepsNothingOfTheEarlierObject() {
     List<Request> requests =
