@@ -18,7 +18,9 @@ among all live alerts, which also works after the loss of the disk. A version no
 A stored signal can have ended while the post was down. If it has been silent for two minutes and the picture lacks it, its denial therefore ends only the feed's
 own alert. For the same reason, the first record after a restart never declares a track number as reused; the owner judges that, as before.
 
-**What failed.** Reading the live alerts alone found the hidden alert, but not its detail, without which an ordinary squawk could end "downed".
+**What failed.** Reading the live alerts alone found the hidden alert, but not its detail, without which an ordinary squawk could end "downed". The first version
+also let a restarted decoder continue the picture's signal without a new alert. That lost a second 7700 whose predecessor's cancellation was still waiting. It
+stored no ended signals either, so a second 1200 ended an officer's emergency. The random histories found both.
 
 **Rejected.** A request that an owner keeps without a position needs a new format, and a cut-off post cannot read it back. Storing every name that was ever heard
 would rewrite megabytes for each new vessel, so only names that no position has carried are stored.

@@ -1,5 +1,6 @@
 package org.trackpicture.server.feed;
 
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -36,8 +37,7 @@ public final class DistressSignals {
   /** After this silence, the end of a signal can have reached the picture another way. */
   private static final long MAX_SILENCE_MILLIS = 120_000;
 
-  record StoredSignal(
-      String trackId, Distress distress, long statedAtMillis, long alertedAtMillis) {}
+  record StoredSignal(String trackId, @Nullable Distress distress, long statedAtMillis, long alertedAtMillis) {}
 
   /** The kinds of a track's last signal, and the time of its first message. It outlasts the end. */
   private record Onset(Set<Distress> distresses, long timeMillis) {
@@ -91,7 +91,7 @@ public final class DistressSignals {
   private final Map<String, State> statesByTrack = new LruMap<>(MAX_TRACK_COUNT);
   private final Map<String, Onset> onsetsByTrack = new LruMap<>(MAX_TRACK_COUNT);
 
-  /** The signals that an earlier process has heard, until their tracks' next statements. */
+  /** What an earlier process has heard. It counts only for tracks that {@link #statesByTrack} lacks. */
   private final Map<String, State> restoredStatesByTrack = new LruMap<>(MAX_TRACK_COUNT);
 
   /** The first time of each run of messages that all precede the end of their track's signal. */
@@ -110,8 +110,9 @@ public final class DistressSignals {
       return state;
     }
     LiveSignal live = sink.findLiveSignal(trackId);
-    return live == null
-        ? restoredStatesByTrack.get(trackId)
+    State restored = restoredStatesByTrack.get(trackId);
+    return live == null || (restored != null && restored.alertedAtMillis() >= live.statedAtMillis())
+        ? restored
         : new State(live.distress(), live.statedAtMillis(), live.statedAtMillis(), 0);
   }
 
@@ -127,11 +128,10 @@ public final class DistressSignals {
       boolean isDated,
       Output sink) {
     State state = findState(trackId, sink);
-    if (distress != null
-        && state != null
-        && timeMillis < state.statedAtMillis()
-        && !statesByTrack.containsKey(trackId)) {
-      // The clock of an earlier process must not suppress a signal.
+    if (distress != null && state != null && !statesByTrack.containsKey(trackId)) {
+      // The end of an earlier process's signal can still be on its way, so this one is raised anew.
+      Distress earlier = state.distress();
+      distress = distress == Distress.GENERAL && earlier != null ? earlier : distress;
       state = null;
     }
     long elapsedMillis = state == null ? Long.MAX_VALUE : timeMillis - state.statedAtMillis();
@@ -145,7 +145,6 @@ public final class DistressSignals {
       state = null;
     }
     lateSinceMillisByTrack.remove(trackId);
-    restoredStatesByTrack.remove(trackId);
     if (distress == null) {
       if (state != null && active != null) {
         long endMillis = dateEvent(state, timeMillis);
@@ -186,18 +185,18 @@ public final class DistressSignals {
   }
 
   List<StoredSignal> copySignals(long minTimeMillis) {
+    Map<String, State> states = new LinkedHashMap<>(restoredStatesByTrack);
+    states.putAll(statesByTrack);
     List<StoredSignal> stored = new ArrayList<>();
-    for (Map<String, State> states : List.of(restoredStatesByTrack, statesByTrack)) {
-      states.forEach(
-          (trackId, state) -> {
-            Distress distress = state.distress();
-            if (distress != null && state.statedAtMillis() >= minTimeMillis) {
-              stored.add(
-                  new StoredSignal(
-                      trackId, distress, state.statedAtMillis(), state.alertedAtMillis()));
-            }
-          });
-    }
+    states.forEach(
+        (trackId, state) -> {
+          // A cut-off post's picture shows an ended signal for as long as the outage lasts.
+          if (state.distress() == null || state.statedAtMillis() >= minTimeMillis) {
+            stored.add(
+                new StoredSignal(
+                    trackId, state.distress(), state.statedAtMillis(), state.alertedAtMillis()));
+          }
+        });
     return stored;
   }
 

@@ -192,7 +192,7 @@ class AsterixIdentityTest {
         .toList();
   }
 
-  private List<String> getAlertIds() {
+  List<String> getAlertIds() {
     return sink.reports.stream().filter(SensorReport::isAlert).map(SensorReport::trackId).toList();
   }
 

@@ -12,4 +12,10 @@ class AsterixRestartTest extends AsterixIdentityTest {
     restarted.restoreState(RecordCodec.encode(previous.copyState(1)));
     return restarted;
   }
+
+  /** A restarted feed raises a continuing signal once more. */
+  @Override
+  List<String> getAlertIds() {
+    return super.getAlertIds().stream().distinct().toList();
+  }
 }

@@ -143,6 +143,20 @@ class FeedRestartTest {
             cancellation -> assertThat(cancellation.alertKind()).isEqualTo(expected));
   }
 
+  /** The picture still shows the signal, because its cancellation is not saved. */
+  @ParameterizedTest
+  @CsvSource({"true, 7700, 1", "false, 7700, 1", "true, 1234, 0"})
+  void signalWhoseEndWaitsCountsAsEnded(boolean hasFile, String squawk, int expectedAlertCount) {
+    keepsStateFile = hasFile;
+    sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,7700,0,-1,0,");
+    post.isRefused = Request.Withdrawal.class::isInstance;
+    sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,1234,0,0,0,");
+    post.requests.clear();
+    sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,," + squawk + ",0,0,0,");
+
+    assertThat(post.requests).hasSize(expectedAlertCount).allMatch(Request.Report.class::isInstance);
+  }
+
   @Test
   void emergencyFlagDoesNotReplaceAnEmergencySquawk() {
     sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,7700,0,-1,0,");
