@@ -19,5 +19,4 @@ s.
 **Test.** `AsterixIdentityTest.secondAircraftWithAnAddressKeepsItsNumberAndEmergency`, `twoNumbersAreOneAircraftForAFewScans`,
 `simulatedTargetDoesNotTakeTheIdOfARealAircraft` and two more.
 
-**Cost.** Two map entries per address. Two feeds do not compare their holders. SBS cannot tell such aircraft apart, because its
-callsigns and squawks come without a position.
+**Cost.** Two map entries per address. [Two feeds](bug-duplicate-address-across-feeds.md) do not compare their holders, and [SBS](bug-sbs-duplicate-address.md) has only positions to go by.

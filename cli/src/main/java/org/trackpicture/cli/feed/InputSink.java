@@ -140,6 +140,11 @@ final class InputSink implements FileSink {
   }
 
   @Override
+  public boolean canBeLive() {
+    return canBeLive;
+  }
+
+  @Override
   public void onSignalStateOmitted(SensorReport report) {
     tableSignals.onStateOmitted(report);
   }

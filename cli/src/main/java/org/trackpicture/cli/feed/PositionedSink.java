@@ -49,6 +49,11 @@ record PositionedSink(FeedSink sink, String position) implements FeedSink {
   }
 
   @Override
+  public boolean canBeLive() {
+    return sink.canBeLive();
+  }
+
+  @Override
   public boolean needsFrequentAlerts() {
     return sink.needsFrequentAlerts();
   }

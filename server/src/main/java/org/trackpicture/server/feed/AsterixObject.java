@@ -119,7 +119,7 @@ final class AsterixObject {
     callsign = target.callsign != null ? target.callsign : callsign;
     squawk = target.squawk != null ? target.squawk : squawk;
     if (target.hasPosition()) {
-      position = new LastPosition(target.latitude, target.longitude, target.speed, timeMillis);
+      position = LastPosition.fromTarget(target, timeMillis);
       isStartPending = false;
     }
   }

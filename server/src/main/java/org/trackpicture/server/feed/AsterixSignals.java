@@ -22,9 +22,6 @@ final class AsterixSignals {
   /** ADS-B repeats an emergency state every second. */
   private static final long STATE_TIMEOUT_MILLIS = 10_000;
 
-  /** The default expiry time, for which an alert outlasts a silent signal. */
-  private static final long SILENT_SIGNAL_MILLIS = 1_800_000;
-
   /**
    * The fields that signal distress, and when one of them last did.
    *
@@ -55,7 +52,7 @@ final class AsterixSignals {
   /** Returns whether the sensor has raised an emergency of {@code trackId} that can still last. */
   boolean hasSignal(String trackId, long timeMillis) {
     Signal signal = signalsByTrack.get(trackId);
-    return signal != null && timeMillis - signal.heardAtMillis() < SILENT_SIGNAL_MILLIS;
+    return signal != null && timeMillis - signal.heardAtMillis() < DistressSignals.SILENT_SIGNAL_MILLIS;
   }
 
   void reportSignal(SensorTarget sensed, String trackId, Description description, FeedSink sink) {

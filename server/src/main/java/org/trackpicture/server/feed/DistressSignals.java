@@ -1,5 +1,6 @@
 package org.trackpicture.server.feed;
 
+import java.util.Objects;
 import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -19,6 +20,9 @@ import org.trackpicture.server.report.SensorReport;
  * ends into cancellations. Not thread-safe.
  */
 public final class DistressSignals {
+  /** The default expiry time, for which an alert outlasts a silent signal. */
+  static final long SILENT_SIGNAL_MILLIS = 1_800_000;
+
   /** An alert is repeated so that it outlasts its validity while the signal continues. */
   private static final long REPEAT_INTERVAL_MILLIS = 60_000;
 
@@ -67,6 +71,9 @@ public final class DistressSignals {
      */
     void onCancellation(String trackId, @Nullable AlertKind kind, long timeMillis, boolean isDated);
 
+    /** Reports that the sender's alert that was stated at {@code timeMillis} may not apply. */
+    default void onUncertainAlert(String trackId, long timeMillis) {}
+
     /** Returns the sender's signal whose alert is live in the picture, or null. */
     default @Nullable LiveSignal findLiveSignal(String trackId) {
       return null;
@@ -96,6 +103,21 @@ public final class DistressSignals {
 
   /** The first time of each run of messages that all precede the end of their track's signal. */
   private final Map<String, Long> lateSinceMillisByTrack = new LruMap<>(MAX_TRACK_COUNT);
+
+  /** The time of each track's last alert that was marked as uncertain. */
+  private final Map<String, Long> markedMillisByTrack = new LruMap<>(MAX_TRACK_COUNT);
+
+  /** Marks the track's alert as uncertain, if its signal is silent for {@code minSilenceMillis}. */
+  void markSignal(String trackId, long timeMillis, long minSilenceMillis, Output sink) {
+    State state = findState(trackId, sink);
+    if (state != null
+        && state.distress() != null
+        && timeMillis - state.statedAtMillis() >= minSilenceMillis
+        && !Objects.equals(
+            markedMillisByTrack.put(trackId, state.alertedAtMillis()), state.alertedAtMillis())) {
+      sink.onUncertainAlert(trackId, state.alertedAtMillis());
+    }
+  }
 
   /** Returns the track's signal, or null. */
   public @Nullable Distress getSignal(String trackId, Output sink) {

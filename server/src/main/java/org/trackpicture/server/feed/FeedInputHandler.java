@@ -342,6 +342,12 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
     }
   }
 
+  /** A cancellation that is stated before an alert and received after it leaves it uncertain. */
+  @Override
+  public void onUncertainAlert(String trackId, long timeMillis) {
+    onCancellation(trackId, null, timeMillis - 1, true);
+  }
+
   @Override
   public void onInvalid(String detail) {
     submitter.reportInvalid(detail);

@@ -56,6 +56,11 @@ public interface FeedSink extends DistressSignals.Output {
     return null;
   }
 
+  /** Returns false for a recording, in which the receipt of a message says nothing of its time. */
+  default boolean canBeLive() {
+    return true;
+  }
+
   default void onPing() {
     onEvent("ping");
   }

@@ -11,19 +11,30 @@ public record LastPosition(double latitude, double longitude, double speed, long
   private static final double UNKNOWN_SPEED_METRES_PER_SECOND = 700;
 
   double measureDistanceMetres(AsterixTarget target) {
-    return Displacement.between(latitude, longitude, target.latitude, target.longitude)
+    return measureDistanceMetres(fromTarget(target, timeMillis));
+  }
+
+  double measureDistanceMetres(LastPosition other) {
+    return Displacement.between(latitude, longitude, other.latitude, other.longitude)
         .getLengthMetres();
   }
 
   /** Returns whether {@code target} has a position that this aircraft's speed cannot explain. */
   boolean isFarFrom(AsterixTarget target, long targetMillis) {
-    double statedSpeed = Math.max(speed, target.speed);
+    return target.hasPosition() && isFarFrom(fromTarget(target, targetMillis));
+  }
+
+  boolean isFarFrom(LastPosition other) {
+    double statedSpeed = Math.max(speed, other.speed);
     double maxSpeed =
         Double.isNaN(statedSpeed)
             ? UNKNOWN_SPEED_METRES_PER_SECOND
             : statedSpeed + SPEED_MARGIN_METRES_PER_SECOND;
-    return target.hasPosition()
-        && measureDistanceMetres(target)
-            > TRACKER_ERROR_METRES + maxSpeed * Math.abs(targetMillis - timeMillis) / 1000;
+    return measureDistanceMetres(other)
+        > TRACKER_ERROR_METRES + maxSpeed * Math.abs(other.timeMillis - timeMillis) / 1000;
+  }
+
+  static LastPosition fromTarget(AsterixTarget target, long timeMillis) {
+    return new LastPosition(target.latitude, target.longitude, target.speed, timeMillis);
   }
 }

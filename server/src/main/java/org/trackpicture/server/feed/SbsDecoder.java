@@ -1,5 +1,9 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.server.feed.SbsAddress.Aircraft;
+import org.trackpicture.server.collection.LruMap;
+import java.util.Objects;
+import java.util.Map;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -19,7 +23,6 @@ import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.wire.RecordCodec;
 import org.trackpicture.server.feed.RepeatDetector.Cadence;
 import org.trackpicture.server.feed.SensedTracks.SensedTrack;
-import org.trackpicture.server.report.Distress;
 import org.trackpicture.server.report.InvalidReportException;
 import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.report.TransponderIds;
@@ -38,10 +41,13 @@ final class SbsDecoder extends FeedDecoder {
   private static final Pattern WHOLE_SIGNAL = Pattern.compile("\\d{4}|0|-1");
 
   record StoredState(
-      List<SensedTracks.StoredTrack> tracks, List<DistressSignals.StoredSignal> signals) {}
+      List<SensedTracks.StoredTrack> tracks, List<DistressSignals.StoredSignal> signals, List<SbsAddress.StoredAddress> addresses) {}
+
+  private record Line(String addressId, SbsValues values, String callsign, long timeMillis, boolean isDated, long receivedAtMillis) {}
 
   private final SbsClock clock;
   private final SensedTracks tracks = new SensedTracks();
+  private final Map<String, SbsAddress> addresses = new LruMap<>(SensedTracks.MAX_TRACK_COUNT);
   private final DistressSignals signals = new DistressSignals();
   private final RepeatDetector repeats = new RepeatDetector();
 
@@ -56,7 +62,7 @@ final class SbsDecoder extends FeedDecoder {
 
   @Override
   public Record copyState(long minTimeMillis) {
-    return new StoredState(tracks.copyTracks(minTimeMillis), signals.copySignals(minTimeMillis));
+    return new StoredState(tracks.copyTracks(minTimeMillis), signals.copySignals(minTimeMillis), addresses.values().stream().map(address -> address.copyAddress(minTimeMillis)).filter(Objects::nonNull).toList());
   }
 
   @Override
@@ -64,6 +70,10 @@ final class SbsDecoder extends FeedDecoder {
     StoredState state = RecordCodec.decode(bytes, StoredState.class);
     state.tracks().forEach(tracks::restoreTrack);
     state.signals().forEach(signals::restoreSignal);
+    for (SbsAddress.StoredAddress stored : state.addresses()) {
+      SbsAddress address = addresses.computeIfAbsent(stored.addressId(), SbsAddress::new);
+      stored.aircraft().forEach(address::restoreAircraft);
+    }
   }
 
   @Override
@@ -86,7 +96,7 @@ final class SbsDecoder extends FeedDecoder {
         && !WHOLE_SIGNAL.matcher(fields[lastIndex]).matches()) {
       fields[lastIndex] = "";
     }
-    String trackId = TransponderIds.parseAircraftAddress(fields[ADDRESS_FIELD]);
+    String addressId = TransponderIds.parseAircraftAddress(fields[ADDRESS_FIELD]);
     int dateField =
         hasTime(fields, GENERATED_DATE_FIELD) ? GENERATED_DATE_FIELD : LOGGED_DATE_FIELD;
     boolean isDated = hasTime(fields, dateField);
@@ -95,82 +105,92 @@ final class SbsDecoder extends FeedDecoder {
             ? parseTime(fields[dateField], fields[dateField + 1], receivedAtMillis)
             : receivedAtMillis;
     SbsValues values = SbsValues.parseFields(fields, sink.getOptionalValues());
-    SensedTrack track = tracks.getTrack(trackId);
-    if (!values.hasPosition() || !fields[CALLSIGN_FIELD].isEmpty()) {
-      tracks.reportName(
-          trackId,
-          TransponderIds.parseCallsign(fields[CALLSIGN_FIELD]),
-          isDated ? OptionalLong.of(timeMillis) : OptionalLong.empty(),
-          receivedAtMillis,
-          sink);
-    }
-    boolean isUsable = false;
+    Line parsed =
+        new Line(addressId, values, fields[CALLSIGN_FIELD], timeMillis, isDated, receivedAtMillis);
+    SensorReport report = null;
     try {
-      isUsable =
-          !values.hasPosition()
-              || reportPosition(
-                  createReport(trackId, track, values, timeMillis, isDated),
-                  values,
-                  isDated,
-                  receivedAtMillis,
-                  sink);
+      report = values.hasPosition() ? acceptPosition(parsed, sink) : null;
     } finally {
-      // A copy or an invalid line can raise a signal, but ends none.
-      if (isUsable || findDistress(values) != null) {
-        reportSignal(trackId, values, timeMillis, isDated, sink);
-      }
+      reportLine(parsed, report, sink);
     }
-    if (isUsable) {
+  }
+
+  /** Returns the position under the address's id, or null for a copy. */
+  private @Nullable SensorReport acceptPosition(Line line, FeedSink sink) {
+    SbsValues values = line.values();
+    SensedTrack track = tracks.getTrack(line.addressId());
+    SensorReport report =
+        createReport(line.addressId(), track, values, line.timeMillis(), line.isDated());
+    boolean canBeStationary = values.isOnGround() || !Double.isNaN(report.speedMetresPerSecond());
+    if (!line.isDated()
+        && !repeats.acceptMessage(
+            track,
+            report,
+            values.latitude() + "," + values.longitude() + "," + values.altitude(),
+            canBeStationary ? Cadence.ANY_TIME : Cadence.NEVER,
+            line.receivedAtMillis())) {
+      sink.onEvent("repeated");
+      return null;
+    }
+    return report;
+  }
+
+  /** {@code report} is null if the line has no position, or a copied or an invalid one. */
+  private void reportLine(Line line, @Nullable SensorReport report, FeedSink sink) {
+    SbsValues values = line.values();
+    long timeMillis = line.timeMillis();
+    SbsSignals lineSignals = new SbsSignals(signals, values, timeMillis, line.isDated(), sink);
+    SbsAddress address = addresses.computeIfAbsent(line.addressId(), SbsAddress::new);
+    List<Aircraft> senders = List.of();
+    if (line.isDated() || sink.canBeLive()) {
+      senders =
+          report == null
+              ? address.findSenders(timeMillis, lineSignals::hasSignal)
+              : address.addPosition(
+                  new LastPosition(
+                      values.latitude(),
+                      values.longitude(),
+                      report.speedMetresPerSecond(),
+                      timeMillis),
+                  lineSignals::hasSignal);
+    }
+    List<String> trackIds = address.getTrackIds(senders);
+    if (!values.hasPosition() || !line.callsign().isEmpty()) {
+      reportName(line, address, trackIds, sink);
+    }
+    String trackId = trackIds.get(0);
+    SensedTrack track = tracks.getTrack(trackId);
+    if (report != null) {
+      track.isNamePending = false;
+      sink.onReport(
+          trackId.equals(line.addressId()) && line.callsign().isEmpty()
+              ? report
+              : createReport(trackId, track, values, timeMillis, line.isDated()),
+          line.isDated());
+    }
+    // A copy or an invalid line can raise a signal, but ends none.
+    boolean isUsable = report != null || !values.hasPosition();
+    if (isUsable || lineSignals.findDistress() != null) {
+      lineSignals.reportSignals(address, senders, report != null);
+    }
+    if (isUsable && trackIds.size() == 1) {
       storeValues(track, values, timeMillis);
     }
   }
 
-  /** Returns false for a copy. */
-  private boolean reportPosition(
-      SensorReport report,
-      SbsValues values,
-      boolean isDated,
-      long receivedAtMillis,
-      FeedSink sink) {
-    boolean canBeStationary = values.isOnGround() || !Double.isNaN(report.speedMetresPerSecond());
-    if (!isDated
-        && !repeats.acceptMessage(
-            tracks.getTrack(report.trackId()),
-            report,
-            values.latitude() + "," + values.longitude() + "," + values.altitude(),
-            canBeStationary ? Cadence.ANY_TIME : Cadence.NEVER,
-            receivedAtMillis)) {
-      sink.onEvent("repeated");
-      return false;
+  private void reportName(Line line, SbsAddress address, List<String> trackIds, FeedSink sink) {
+    String label = TransponderIds.parseCallsign(line.callsign());
+    if (trackIds.size() > 1 && !TransponderIds.isPlaceholderName(label)) {
+      label = address.addSharedCallsign(label);
     }
-    tracks.getTrack(report.trackId()).isNamePending = false;
-    sink.onReport(report, isDated);
-    return true;
-  }
-
-  private static @Nullable Distress findDistress(SbsValues values) {
-    Distress squawked = Distress.fromSquawk(values.squawk());
-    return squawked == null && Boolean.TRUE.equals(values.hasEmergencyFlag())
-        ? Distress.GENERAL
-        : squawked;
-  }
-
-  /**
-   * Some decoders clear the flag in every line without a squawk, so that ends no emergency squawk.
-   */
-  private void reportSignal(
-      String trackId, SbsValues values, long timeMillis, boolean isDated, FeedSink sink) {
-    Distress distress = findDistress(values);
-    if (distress != null
-        || Distress.isStatedBySquawk(values.squawk())
-        || (values.hasEmergencyFlag() != null
-            && signals.getSignal(trackId, sink) == Distress.GENERAL)) {
-      signals.reportSignal(
-          trackId, distress, describeAircraft(trackId, values.squawk()), timeMillis, isDated, sink);
+    OptionalLong statedMillis =
+        line.isDated() ? OptionalLong.of(line.timeMillis()) : OptionalLong.empty();
+    for (String trackId : trackIds) {
+      tracks.reportName(trackId, label, statedMillis, line.receivedAtMillis(), sink);
     }
   }
 
-  private static Description describeAircraft(String trackId, @Nullable String squawk) {
+  static Description describeAircraft(String trackId, @Nullable String squawk) {
     return new Description(Domain.AIR, null, null, null)
         .withValue(Field.SQUAWK, squawk)
         .withValue(Field.ICAO_ADDRESS, TransponderIds.findIcaoAddress(trackId));

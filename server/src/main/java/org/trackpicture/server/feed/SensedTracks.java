@@ -12,7 +12,7 @@ import org.trackpicture.server.report.TransponderIds;
 /** What a decoder remembers of each transponder, since SBS and AIS messages are partial. */
 final class SensedTracks {
   /** The least recently heard transponder is forgotten first. */
-  private static final int MAX_TRACK_COUNT = 100_000;
+  static final int MAX_TRACK_COUNT = 100_000;
 
   /**
    * An unchanged name is sent again after this time, since another feed may have created the track

@@ -12,7 +12,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.server.report.Distress;
 import org.trackpicture.server.report.SensorReport;
-import org.trackpicture.testing.ExpectedFailure;
 
 class DistressSignalsTest {
   private static final int BEACON = 970_010_001;
@@ -137,7 +136,6 @@ class DistressSignalsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "sbs-duplicate-address", message = "cancellations")
   void secondAircraftWithTheSameAddressDoesNotEndAnEmergency() {
     sbs.decodeAt(0, "MSG,3,1,1,A1,1,,,,,,9000,,,54,18,,,,,,0", createSquawkLine("7700,0,-1"));
     sbs.decodeAt(1_000, "MSG,3,1,1,A1,1,,,,,,9000,,,55.5,18,,,,,,0", createSquawkLine("1200,0,0"));

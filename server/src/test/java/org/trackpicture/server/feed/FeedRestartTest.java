@@ -303,30 +303,13 @@ class FeedRestartTest {
 
   private void decodeMessage(
       String feedName, FeedProtocol protocol, FrameDecoder decoder, String message) {
-    EmbeddedChannel channel = new EmbeddedChannel();
-    new FeedInputHandler(
-            new FeedServices(
-                post,
-                post.fanOut,
-                new AccessControl(token -> null, auditLog),
-                new PostMetrics(post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of())),
-                post.openRetryQueue(directory)),
-            protocol,
-            decoder,
-            new FeedSubmitter(
-                post.openRetryQueue(directory),
-                FakePost.SETTINGS.precision(),
-                Accuracy.NONE,
-                new FeedCounters(feedName, "test"),
-                channel.eventLoop()),
-            new Credential("feed:" + feedName, Role.SENSOR),
-            new FeedSenders(feedName, "kestrel", false, FeedSenders.Scope.CONNECTION),
-            new BacklogDetector())
-        .decodeInput(
-            Unpooled.copiedBuffer(message, StandardCharsets.UTF_8),
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 1));
-    channel.advanceTimeBy(1, TimeUnit.SECONDS);
-    channel.runPendingTasks();
-    post.fanOut.findTrack("", false).join();
+    SequencedFeeds.decodeMessage(
+        new FeedServices(
+            post,
+            post.fanOut,
+            new AccessControl(token -> null, auditLog),
+            new PostMetrics(post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of())),
+            post.openRetryQueue(directory)),
+        feedName, protocol, decoder, message);
   }
 }
