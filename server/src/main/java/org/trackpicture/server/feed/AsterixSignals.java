@@ -52,7 +52,8 @@ final class AsterixSignals {
   /** Returns whether the sensor has raised an emergency of {@code trackId} that can still last. */
   boolean hasSignal(String trackId, long timeMillis) {
     Signal signal = signalsByTrack.get(trackId);
-    return signal != null && timeMillis - signal.heardAtMillis() < DistressSignals.SILENT_SIGNAL_MILLIS;
+    return signal != null
+        && timeMillis - signal.heardAtMillis() < DistressSignals.SILENT_SIGNAL_MILLIS;
   }
 
   void reportSignal(SensorTarget sensed, String trackId, Description description, FeedSink sink) {

@@ -1,11 +1,11 @@
 package org.trackpicture.server.feed;
 
-import java.util.Objects;
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.AlertKind;
@@ -41,7 +41,8 @@ public final class DistressSignals {
   /** After this silence, the end of a signal can have reached the picture another way. */
   private static final long MAX_SILENCE_MILLIS = 120_000;
 
-  record StoredSignal(String trackId, @Nullable Distress distress, long statedAtMillis, long alertedAtMillis) {}
+  record StoredSignal(
+      String trackId, @Nullable Distress distress, long statedAtMillis, long alertedAtMillis) {}
 
   /** The kinds of a track's last signal, and the time of its first message. It outlasts the end. */
   private record Onset(Set<Distress> distresses, long timeMillis) {
@@ -98,7 +99,9 @@ public final class DistressSignals {
   private final Map<String, State> statesByTrack = new LruMap<>(MAX_TRACK_COUNT);
   private final Map<String, Onset> onsetsByTrack = new LruMap<>(MAX_TRACK_COUNT);
 
-  /** What an earlier process has heard. It counts only for tracks that {@link #statesByTrack} lacks. */
+  /**
+   * What an earlier process has heard. It counts only for tracks that {@link #statesByTrack} lacks.
+   */
   private final Map<String, State> restoredStatesByTrack = new LruMap<>(MAX_TRACK_COUNT);
 
   /** The first time of each run of messages that all precede the end of their track's signal. */

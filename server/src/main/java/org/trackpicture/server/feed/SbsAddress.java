@@ -129,14 +129,15 @@ final class SbsAddress {
   }
 
   /**
-   * Returns the label of each of several aircraft, which lists their callsigns, or "" while only one
-   * is known.
+   * Returns the label of each of several aircraft, which lists their callsigns, or "" while only
+   * one is known.
    */
   String addSharedCallsign(String callsign) {
     List<String> callsigns = new ArrayList<>(sharedCallsigns);
     callsigns.remove(callsign);
     callsigns.add(0, callsign);
-    sharedCallsigns = List.copyOf(callsigns.subList(0, Math.min(callsigns.size(), aircraft.size())));
+    sharedCallsigns =
+        List.copyOf(callsigns.subList(0, Math.min(callsigns.size(), aircraft.size())));
     return sharedCallsigns.size() == 1
         ? ""
         : String.join("/", sharedCallsigns.stream().sorted().toList());

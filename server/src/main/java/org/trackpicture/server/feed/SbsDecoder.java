@@ -1,9 +1,5 @@
 package org.trackpicture.server.feed;
 
-import org.trackpicture.server.feed.SbsAddress.Aircraft;
-import org.trackpicture.server.collection.LruMap;
-import java.util.Objects;
-import java.util.Map;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -11,6 +7,8 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -21,7 +19,9 @@ import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.wire.RecordCodec;
+import org.trackpicture.server.collection.LruMap;
 import org.trackpicture.server.feed.RepeatDetector.Cadence;
+import org.trackpicture.server.feed.SbsAddress.Aircraft;
 import org.trackpicture.server.feed.SensedTracks.SensedTrack;
 import org.trackpicture.server.report.InvalidReportException;
 import org.trackpicture.server.report.SensorReport;
@@ -41,9 +41,17 @@ final class SbsDecoder extends FeedDecoder {
   private static final Pattern WHOLE_SIGNAL = Pattern.compile("\\d{4}|0|-1");
 
   record StoredState(
-      List<SensedTracks.StoredTrack> tracks, List<DistressSignals.StoredSignal> signals, List<SbsAddress.StoredAddress> addresses) {}
+      List<SensedTracks.StoredTrack> tracks,
+      List<DistressSignals.StoredSignal> signals,
+      List<SbsAddress.StoredAddress> addresses) {}
 
-  private record Line(String addressId, SbsValues values, String callsign, long timeMillis, boolean isDated, long receivedAtMillis) {}
+  private record Line(
+      String addressId,
+      SbsValues values,
+      String callsign,
+      long timeMillis,
+      boolean isDated,
+      long receivedAtMillis) {}
 
   private final SbsClock clock;
   private final SensedTracks tracks = new SensedTracks();
@@ -62,7 +70,13 @@ final class SbsDecoder extends FeedDecoder {
 
   @Override
   public Record copyState(long minTimeMillis) {
-    return new StoredState(tracks.copyTracks(minTimeMillis), signals.copySignals(minTimeMillis), addresses.values().stream().map(address -> address.copyAddress(minTimeMillis)).filter(Objects::nonNull).toList());
+    return new StoredState(
+        tracks.copyTracks(minTimeMillis),
+        signals.copySignals(minTimeMillis),
+        addresses.values().stream()
+            .map(address -> address.copyAddress(minTimeMillis))
+            .filter(Objects::nonNull)
+            .toList());
   }
 
   @Override

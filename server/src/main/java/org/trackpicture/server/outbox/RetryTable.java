@@ -47,7 +47,10 @@ final class RetryTable {
 
   synchronized boolean containsReportBefore(PendingRequest later) {
     return requestsById.getOrDefault(later.request.trackId(), List.of()).stream()
-        .anyMatch(pending -> pending.request instanceof Request.Report && pending.sequenceNumber < later.sequenceNumber);
+        .anyMatch(
+            pending ->
+                pending.request instanceof Request.Report
+                    && pending.sequenceNumber < later.sequenceNumber);
   }
 
   /** Returns the ids by falling priority, and otherwise in the order of their arrival. */
@@ -99,7 +102,7 @@ final class RetryTable {
     // A name needs the earlier report that creates its track.
     boolean isMinimal =
         !prioritiesByUrgentId.containsKey(trackId)
- && requests.stream().noneMatch(held -> held.request instanceof Request.Naming)
+            && requests.stream().noneMatch(held -> held.request instanceof Request.Naming)
             && (isOverloaded || evictionOrder.getByteCount() > capacityBytes / 2);
     compaction
         .findRedundant(requests, pending.getSource(), isMinimal && !pending.isEvent())

@@ -23,7 +23,7 @@ final class NumberParser {
   private static final Pattern ROUNDED_ID = Pattern.compile("\\d([.,]\\d+)?E\\+\\d\\d");
   private static final Pattern WHOLE_ID = Pattern.compile("\\d+[.,]0");
   private static final String ROUNDING_MESSAGE =
-"has lost digits to scientific notation; save the column as whole numbers";
+      "has lost digits to scientific notation; save the column as whole numbers";
 
   private boolean isTable;
   private boolean seenDecimalPoint;
@@ -69,9 +69,7 @@ final class NumberParser {
   double parseNumber(ReportField field, String cell) {
     String text = cell.replace('\u2212', '-');
     if (field.quantity == ReportField.Quantity.TIME && ROUNDED_TIME.matcher(text).matches()) {
-      throw new InvalidReportException(
-          field.publicName,
-cell, ROUNDING_MESSAGE);
+      throw new InvalidReportException(field.publicName, cell, ROUNDING_MESSAGE);
     }
     boolean isCoordinate = field.isCoordinate();
     if (isCoordinate) {

@@ -1,8 +1,8 @@
 package org.trackpicture.server.report;
 
-import java.util.Objects;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -108,7 +108,10 @@ final class RecordValues {
   /** {@code text} is the record's track id. */
   String readTrackId(String text) {
     String columnName = Objects.requireNonNullElse(getSourceName(ReportField.TRACK_ID), "");
-    return layout.getDialect().parseTrackId(context.numberParser().parseId(text, columnName));
+    Dialect dialect = layout.getDialect();
+    return dialect.isTransponder()
+        ? dialect.parseTrackId(text)
+        : context.numberParser().parseId(text, columnName);
   }
 
   /** Returns NaN if the value is absent or a placeholder. */

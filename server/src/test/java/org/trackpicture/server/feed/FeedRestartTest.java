@@ -2,17 +2,11 @@ package org.trackpicture.server.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.ownership.ShardLog;
 import org.trackpicture.core.post.PostStatus;
-import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Attributes;
@@ -34,11 +27,8 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.access.AccessControl;
 import org.trackpicture.server.access.AuditLog;
-import org.trackpicture.server.access.Credential;
-import org.trackpicture.server.access.Role;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.metrics.AlarmMonitor;
-import org.trackpicture.server.metrics.FeedCounters;
 import org.trackpicture.server.metrics.PostMetrics;
 import org.trackpicture.server.report.TimeParser;
 
@@ -154,7 +144,9 @@ class FeedRestartTest {
     post.requests.clear();
     sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,," + squawk + ",0,0,0,");
 
-    assertThat(post.requests).hasSize(expectedAlertCount).allMatch(Request.Report.class::isInstance);
+    assertThat(post.requests)
+        .hasSize(expectedAlertCount)
+        .allMatch(Request.Report.class::isInstance);
   }
 
   @Test
@@ -310,6 +302,9 @@ class FeedRestartTest {
             new AccessControl(token -> null, auditLog),
             new PostMetrics(post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of())),
             post.openRetryQueue(directory)),
-        feedName, protocol, decoder, message);
+        feedName,
+        protocol,
+        decoder,
+        message);
   }
 }

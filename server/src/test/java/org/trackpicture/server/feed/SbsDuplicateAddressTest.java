@@ -1,27 +1,21 @@
 package org.trackpicture.server.feed;
 
-import org.trackpicture.testing.ExpectedFailure;
-import org.trackpicture.server.fanout.FakePost;
-import org.trackpicture.core.track.Request;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Path;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.trackpicture.core.track.Alert;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Two aircraft, 167 km apart, state one address. A real owner sequences the feed's requests. */
 class SbsDuplicateAddressTest {
@@ -68,7 +62,9 @@ class SbsDuplicateAddressTest {
 
     assertThat(describeAlerts(FIRST_ID)).containsExactly("uncertain");
     assertThat(describeAlerts(SECOND_ID)).containsExactly("uncertain");
-    assertThat(feeds.getRequests()).filteredOn(Request.Withdrawal.class::isInstance).hasSizeLessThan(12);
+    assertThat(feeds.getRequests())
+        .filteredOn(Request.Withdrawal.class::isInstance)
+        .hasSizeLessThan(12);
   }
 
   /** "The first now squawks 1200" and "only the second's squawk is still heard" are equal lines. */
@@ -142,7 +138,8 @@ class SbsDuplicateAddressTest {
     for (String trackId : List.of(FIRST_ID, SECOND_ID)) {
       TrackState track = feeds.getTrack(trackId);
       assertThat(track.attributes().label()).isEqualTo("DLH4/SWR12");
-      assertThat(FakePost.SETTINGS.precision().toMetresPerSecond(track.observation().speed())).isNaN();
+      assertThat(FakePost.SETTINGS.precision().toMetresPerSecond(track.observation().speed()))
+          .isNaN();
     }
   }
 
@@ -199,6 +196,8 @@ class SbsDuplicateAddressTest {
   }
 
   private double getLatitude(String trackId) {
-    return FakePost.SETTINGS.precision().toDegrees(feeds.getTrack(trackId).observation().latitude());
+    return FakePost.SETTINGS
+        .precision()
+        .toDegrees(feeds.getTrack(trackId).observation().latitude());
   }
 }

@@ -57,7 +57,7 @@ final class SequencedFeeds implements AutoCloseable {
   }
 
   void advanceSecond() {
-    post.nowMillis += 1_000 - post.nowMillis % 1_000;
+    post.nowMillis = (post.getClusterTimeMillis() / 1_000 + 1) * 1_000;
   }
 
   long getElapsedMillis() {
@@ -73,7 +73,7 @@ final class SequencedFeeds implements AutoCloseable {
   }
 
   void sendMessage(String feedName, FeedProtocol protocol, String message) {
-    post.nowMillis += MESSAGE_INTERVAL_MILLIS;
+    post.nowMillis = post.getClusterTimeMillis() + MESSAGE_INTERVAL_MILLIS;
     FeedDecoder decoder = decodersByFeed.get(feedName);
     if (decoder == null || restartsDecoders) {
       FeedDecoder previous = decoder;

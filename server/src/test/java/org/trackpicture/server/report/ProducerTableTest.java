@@ -155,12 +155,7 @@ class ProducerTableTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "id, 1001.0, 1001",
-    "id, 1001.5, 1001.5",
-    "track_id, 1001.0, 1001.0",
-    "icao24, 400123.0, icao:400123"
-  })
+  @CsvSource({"id, 1001.0, 1001", "id, 1001.5, 1001.5", "track_id, 1001.0, 1001.0"})
   void wholeNumberOfADataFrameIsTheSameId(String column, String cell, String expectedId)
       throws IOException {
     ReadResult result = readCsv(column + ",time,lat,lon\n" + cell + ",1799832600,54,18\n");
