@@ -7,7 +7,7 @@ that it named. The other id lacked the amendment, and kept its alert.
 
 **Cause.** The owner copies a decision to the aliases whose facts it holds. A separated alias is in another shard.
 
-**Fix.** The post that takes the request completes it (`LateDecisions`). If the decision is over 1 s old and its id was merged then, the post waits until its picture has
+**Fix.** The post that takes the request completes it (`LateDecisions`). If its id was merged at the time of the decision, the post waits until its picture has
 the result's version. `MergesAtTime` reads the ids of that time from the aliases' merges, whose start and origin enclose the time in which they were one track. Each separated
 part gets a copy with the same time. The result is `unknown` until the copies have results, so a client's repetition completes it after a crash. No format changes.
 

@@ -67,7 +67,6 @@ public final class AliasRouter {
       }
     }
     Attempt first = new Attempt(clientId, clock.getMonotonicMillis() + timeoutMillis, 1);
-    long submittedAtMillis = view.getClusterTimeMillis();
     routeRequests(
         first,
         requests,
@@ -77,7 +76,6 @@ public final class AliasRouter {
                 lateDecisions.completeRequests(
                     requests,
                     results,
-                    submittedAtMillis,
                     first.deadlineMillis(),
                     (copies, onCopied) -> routeRequests(first, copies, onCopied),
                     onResults));

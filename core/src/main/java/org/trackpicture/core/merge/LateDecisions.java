@@ -12,14 +12,11 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
 /**
- * An owner applies a decision only to the ids that are still merged. This class copies a late one
- * to the ids that have been separated since it was made. Its result waits for the copies, so a
- * client repeats it if this post fails in between.
+ * An owner applies a decision only to the ids that are still merged. Any decision can be late, so
+ * this class copies it to the ids that have been separated since it was made. Its result waits for
+ * the copies, so a client repeats it if this post fails in between.
  */
 final class LateDecisions {
-  /** A younger decision counts as concurrent with a separation, and need not wait. */
-  private static final long MIN_AGE_MILLIS = 1_000;
-
   interface Submitter {
     void submitCopies(List<Request> copies, Consumer<List<Result>> onResults);
   }
@@ -41,15 +38,10 @@ final class LateDecisions {
     this.index = index;
   }
 
-  /**
-   * Calls {@code onResults} by the monotonic {@code deadlineMillis}.
-   *
-   * @param submittedAtMillis the cluster time at which this post got {@code requests}
-   */
+  /** Calls {@code onResults} by the monotonic {@code deadlineMillis}. */
   void completeRequests(
       List<Request> requests,
       List<Result> results,
-      long submittedAtMillis,
       long deadlineMillis,
       Submitter submitter,
       Consumer<List<Result>> onResults) {
@@ -65,8 +57,7 @@ final class LateDecisions {
           request instanceof Request.Dated dated ? dated.uncertaintyMillis() : 0;
       for (Request decision : listDecisions(AliasRouter.withFirstTime(request, result))) {
         Late late = new Late(position, decision, uncertaintyMillis);
-        if (getDecidedAtMillis(decision) + uncertaintyMillis + MIN_AGE_MILLIS < submittedAtMillis
-            && findMerges(late).hasOtherIds()) {
+        if (findMerges(late).hasOtherIds()) {
           decisions.add(late);
         }
       }

@@ -81,7 +81,6 @@ class LateDecisionsTest {
     decisions.completeRequests(
         List.of(new Request.Amendment("a", 7, origin, uncertaintyMillis, false, null, true, "X")),
         List.of(SAVED),
-        60_000,
         DEADLINE_MILLIS,
         (requests, onResults) -> {
           copies.addAll(requests);

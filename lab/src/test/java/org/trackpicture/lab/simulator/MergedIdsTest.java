@@ -347,14 +347,21 @@ class MergedIdsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  @CsvSource({
+    "false, false, 2000",
+    "false, true, 2000",
+    "true, false, 2000",
+    "true, true, 2000",
+    "false, false, 200",
+    "true, false, 200"
+  })
   void amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth(
-      boolean namesAlias, boolean isAutomatic) {
+      boolean namesAlias, boolean isAutomatic, int delayMillis) {
     reportBoth(isAutomatic ? ADDRESSED : AIRCRAFT);
     if (isAutomatic) waitForAliases(1);
     else mergeTracks();
     Request delayed = createAmendment(namesAlias ? aliasId : primaryId, "BANDIT");
-    script.runForMillis(2_000);
+    script.runForMillis(delayMillis);
     // The distant post still shows the merge when it submits the amendment.
     submitAhead(
         isAutomatic ? createReport(aliasId, ADDRESSED, FAR_LATITUDE) : createDecision(aliasId, ""));

@@ -244,7 +244,8 @@ final class HistoryEndpoints {
     if (track.dropped()) {
       output.putBytes(DROPPED);
     }
-    if (track.isExpired()) {
+    // The cause of an end in a gap is not recorded.
+    if (track.isExpired() && !isAfterGap) {
       output.putBytes(JsonStreamEncoder.EXPIRED);
     }
     if (step.isCompacted()) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.TrackState;
@@ -100,6 +101,23 @@ class HistoryApiTest extends ApiFixture {
         .contains("AMENDED")
         .doesNotContain("other");
     assertThat(sendGet("/v1/history/unknown").text()).isEmpty();
+  }
+
+  @Test
+  void trackThatEndedInAGapIsNotCalledExpired() throws Exception {
+    advanceTime(1_000);
+    submitReport("a", "\"alt_m\":10");
+    assertThat(sendGet("/v1/history/a").lines()).hasSize(1);
+    archive.close();
+    advanceTime(1_000);
+    sendRequest("DELETE", "/v1/tracks/a", "");
+    advanceTime(1_000);
+    restartServer();
+    FakePost.waitUntil(archive::isRecording);
+
+    assertThat(sendGet("/v1/history/a").lines())
+        .map(line -> Stream.of("dropped", "after_gap", "expired").filter(line::has).toList())
+        .containsExactly(List.of(), List.of("dropped", "after_gap"));
   }
 
   @Test
