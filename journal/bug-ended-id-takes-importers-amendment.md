@@ -19,4 +19,4 @@ automatic merge. The merge's own record does not tell that from an expiry, so th
 
 **Tests.** `FederatedReuseTest`.
 
-**Costs and limits.** One more link in a statement. What remains is [an open bug](bug-unshared-id-takes-amendment.md).
+**Costs and limits.** One more link in a statement. [A later fix](bug-unshared-id-takes-amendment.md) replaced the link without an id.

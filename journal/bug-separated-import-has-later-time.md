@@ -1,11 +1,17 @@
-# After a separation, an import has a later time than its origin (open)
+# After a separation, an import had a later time than its origin
 
 **Found by** `FederationModelTest`.
 
-**How it shows.** If a separation falls into an outage or a change of the filter, the imported primary returns to its own position. It is `undated`, with a time just after the alias's, until its next report.
+**How it showed.** After a separation at the exporter, the imported primary returned to its own position, but `undated` and with the alias's time, until its next report.
+A new object that was observed before its id's last position also kept the importer's amendment of the earlier one. The drop of a merged alias had no `merged_into`.
 
-**Cause.** An observation time falls only with a local merge's end, and the importer has no record of that merge.
+**Cause.** An observation time fell only with the end of a local merge, and the importer had no record of its origin's.
 
-**What was considered.** The true time needs every reader of the importer to accept that step back. See [the design](federate-statements.md).
+**Fix.** A statement can [step back](imported-merges.md) once, and its version has `stepped_back_at`, which the console and the Java client follow. The importer asks for that if the
+stream's position falls, if a stored merge has ended, or if the audit finds a later position for a track that has had a merge or a reuse.
 
-**Test.** `FederatedImportTest.primaryReturnsToItsOwnTimeAfterASeparationThatNoStreamHasSent` is expected to fail.
+**Tests.** `FederatedImportTest.primaryReturnsToItsOwnTimeAtEachSeparation` and the one before it, and `FederatedReuseTest.objectThatWasObservedBeforeTheLastPositionOfItsIdEndsTheAmendment`.
+`FederationModelTest` no longer excuses an undated import. The simulator's order invariants accept the step, and `ImportsStepBackWithOrigin` requires that the origin's time has fallen.
+
+**Costs and limits.** The position stays `undated` under cluster version 7, at a gateway of 0.4.0, and while the importer has merged the track itself.
+A client of 0.4.0 keeps the alias's position until the next report, as after a local separation.

@@ -7,7 +7,6 @@
 **Cause.** The encoders read only the local scope's drop, and no field marked a retraction.
 
 **Fix.** `dropped_at` is the time of the retraction, and `revived_at` follows it. `unshared_by` names a federate whose retraction alone hides the track or an alert, and the console says so.
-An import that its origin has merged is also `unshared_by`, without `merged_into`, because a retraction names no other id.
 
 **Tests.** `TrackFieldsApiTest.retractedImportHasTheTimeOfItsRetractionAndNamesItsFederate`, and the console's `scene.test.ts`.
 

@@ -42,6 +42,5 @@ federate reuses an id that no local sensor reports. It has no expiry, and no mer
 A recovery joins an earlier state with the present one, which brought replaced statements back, and made a post keep showing an ancestor (seeds 37 and 83 of `lab simulate --federation`). It now takes each scope from
 the state with the later statement (`FederateSourceTest`). The comparison found that a dropped marking was shown but not sent, and that an operator's drop made a later alias's alert uncertain at the federate alone.
 
-It also found that the federate kept an alias's position if the separation fell into an outage or a change of the filter, because the primary's own position is earlier. The audit now restates that position as undated,
-one time unit after the alias's. Its true time would need every reader of the importer to accept a step back that no local merge explains. The import therefore looks younger than its origin until the next report, and only
-`undated` says so.
+It also found that the federate kept an alias's position if the separation fell into an outage or a change of the filter, because the primary's own position is earlier. The audit first restated that position as undated,
+one time unit after the alias's. An import now [steps back](imported-merges.md) instead.

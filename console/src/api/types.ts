@@ -98,6 +98,8 @@ export interface TrackDetails extends TrackClaims {
   merged_ids?: string[];
   dropped_at?: number;
   revived_at?: number;
+  /** When the origin of an import last returned it to an earlier position. */
+  stepped_back_at?: number;
 }
 
 export interface Track extends TrackQuality, TrackDetails {

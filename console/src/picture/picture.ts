@@ -177,7 +177,9 @@ export class Picture implements RecordListener {
     const held = table.details[slot];
     // The held position can be that of a former alias.
     const hasLostAlias =
-      header && held.merged_ids?.some((id) => !header.details.merged_ids?.includes(id));
+      header &&
+      ((header.details.stepped_back_at ?? 0) > (held.stepped_back_at ?? 0) ||
+        held.merged_ids?.some((id) => !header.details.merged_ids?.includes(id)));
     if (header) {
       this.aliases.forgetTrack(slot);
       table.setAttributes(slot, header);

@@ -244,6 +244,17 @@ test("a separation returns a track to its own, earlier position", () => {
   assert.deepEqual([selected?.track.latitude, selected?.trail.length], [1, 1]);
 });
 
+test("an import returns to an earlier position only with a later stepped_back_at", () => {
+  const picture = createPicture([{ observedAt: 9000, latitude: 9 }]);
+  const details = { stepped_back_at: 9500 };
+  for (const latitude of [2, 1]) {
+    const version = 4 - latitude;
+    const fields = { id: "t0", previousVersion: version - 1, version, latitude, details };
+    applyRecords(picture, encodeTrack({ ...fields, observedAt: latitude * 1000 }));
+    assert.equal(createScene(picture, "track=t0").selected?.track.latitude, 2);
+  }
+});
+
 test("each of several markings is shown, and a federate's opposite amendment is a conflict", () => {
   const details = {
     marking: "SECRET RELEASABLE TO THE BRIGADE + RESTRICTED",

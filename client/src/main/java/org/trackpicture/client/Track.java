@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param mergedIds the ids that are merged into this track
  * @param noFix whether the track has no position, so that {@code lat} and {@code lon} are 0
  * @param unsharedBy the federate that has stopped sharing an alert which can still be live
+ * @param steppedBackAt when the origin of an import last returned it to an earlier position
  */
 public record Track(
     String trackId,
@@ -75,7 +76,8 @@ public record Track(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> mergedIds,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noFix,
-    @Nullable String unsharedBy) {
+    @Nullable String unsharedBy,
+    @Nullable Long steppedBackAt) {
   /** The values with which {@code source} contradicts the track. It agrees where one is null. */
   public record Conflict(
       String source,
@@ -201,6 +203,7 @@ public record Track(
         false,
         List.of(),
         false,
+        null,
         null);
   }
 

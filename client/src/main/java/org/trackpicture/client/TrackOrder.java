@@ -1,5 +1,6 @@
 package org.trackpicture.client;
 
+import java.util.Objects;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Optional;
@@ -59,6 +60,7 @@ final class TrackOrder {
    */
   static Track holdPosition(Track shown, Track received) {
     if (received.observedAt() >= shown.observedAt()
+        || Objects.requireNonNullElse(received.steppedBackAt(), 0L) > Objects.requireNonNullElse(shown.steppedBackAt(), 0L)
         || !received.mergedIds().containsAll(shown.mergedIds())) {
       return received;
     }

@@ -170,6 +170,17 @@ class ClientPictureTest {
   }
 
   @Test
+  void importReturnsToAnEarlierPositionOnlyWithALaterSteppedBackAt() throws IOException {
+    applyUpdate(5, 9_000);
+    String update = "{'type':'update','track_id':'a','stepped_back_at':9500,";
+
+    applyMessage(update + "'previous_version':5,'version':6,'observed_at':2000}");
+    applyMessage(update + "'previous_version':6,'version':7,'observed_at':1000}");
+
+    assertThat(picture.getTracks().get("a").observedAt()).isEqualTo(2_000);
+  }
+
+  @Test
   void unconfirmedFollowsThePostWithinOneVersion() throws IOException {
     applyMessage(
         "{'type':'update','track_id':'a','version':5,'observed_at':9000,'unconfirmed':true}");

@@ -48,6 +48,14 @@ public final class FederatedFacts {
         .reduce(0, Math::max);
   }
 
+  /** Returns the time of the last drop that the federate of {@code source} has stated, or 0. */
+  public static long getStatedDropMillis(TrackFacts facts, String source) {
+    return facts.drops().stream()
+        .filter(drop -> drop.isByOperator() && drop.scope().equals(Scope.ofSource(source)))
+        .mapToLong(Drop::droppedAtMillis)
+        .reduce(0, Math::max);
+  }
+
   /** Returns the time of the latest drop, retraction or statement of any federate, or 0. */
   public static long getLastDropMillis(TrackFacts facts) {
     return facts.drops().stream()
@@ -231,7 +239,7 @@ public final class FederatedFacts {
     return removeTimes(first).equals(removeTimes(second));
   }
 
-  /** Replaces the drops and the times of the sources by 1 for each time that follows the drops. */
+  /** Replaces each time of a source by 1 if it follows the drops, and keeps of those only the {@link ImportedMerges}. */
   private static TrackFacts removeTimes(TrackFacts facts) {
     List<SourceFacts> sources = new ArrayList<>();
     for (SourceFacts source : facts.sources()) {
@@ -245,6 +253,12 @@ public final class FederatedFacts {
       long reportFlag = toFlag.applyAsLong(source.lastReportAtMillis());
       sources.add(new SourceFacts(source.scope(), source.source(), reportFlag, claims));
     }
-    return facts.withSources(sources).withDrops(List.of());
+    return facts
+        .withSources(sources)
+        .withDrops(
+            facts.drops().stream()
+                .flatMap(drop -> Stream.ofNullable(drop.importedMerges()))
+                .map(merges -> Drop.createRetraction(Scope.OWN, 0, merges))
+                .toList());
   }
 }

@@ -83,6 +83,11 @@ final class IdReuse {
                 .withAmendments(SharedDecisions.copyToAliases(held).amendments())
             : releaseId(
                 removeAlerts(held, "", heirId, new Origin(declarer, maxReceivedMillis)), "");
+    // An importer's amendments of this object follow the other ids, unlike those of earlier ones.
+    long startMillis = FederatedFacts.getObjectStartMillis(held, Scope.OWN);
+    if (startMillis != 0 && held.merges().stream().anyMatch(MergeState::holdsFacts)) {
+      facts = facts.joinDrop(new Drop(Scope.OWN, false, 0, Origin.NONE, false, null, startMillis));
+    }
     for (MergeState merge : MergeRules.getOwnMerges(held).toList()) {
       // The origin outranks every decision about the earlier object.
       Origin ending =

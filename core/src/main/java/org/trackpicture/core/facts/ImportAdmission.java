@@ -60,6 +60,8 @@ final class ImportAdmission {
         && getOrderMillis(stated, scope) < FederatedFacts.getRetractedAtMillis(held, scope)) {
       return held;
     }
+    Position position =
+        stated != null && stepsBack(stated, held, scope) ? stated.position() : joined.position();
     // A clearing would also hide what the federate's operators have decided about the new object.
     TrackFacts base =
         endsObject
@@ -70,14 +72,28 @@ final class ImportAdmission {
                             !amendments.scope().equals(Scope.OWN)
                                 || held.amendments().contains(amendments))
                     .toList())
-            : held.withPosition(joined.position());
-    TrackFacts others = MergedFacts.selectScopes(base, other -> !other.equals(scope));
+            : held;
+    TrackFacts others = MergedFacts.selectScopes(base.withPosition(position), other -> !other.equals(scope));
     TrackFacts imported =
         stated == null || stated.sources().isEmpty()
             ? MergedFacts.selectScopes(joined, scope::equals)
-            : createReplacement(stated, held, joined.position(), nowMillis);
+            : createReplacement(stated, held, position, nowMillis);
     return keepCancelledAlerts(
         others, others.joinFacts(imported.withPosition(null).withMerges(List.of())));
+  }
+
+  /** Returns whether {@code stated} replaces a later position of its federate, which is done once. */
+  private static boolean stepsBack(TrackFacts stated, TrackFacts held, Scope scope) {
+    Position shown = held.position();
+    Position position = stated.position();
+    return shown != null
+        && position != null
+        && position.hasFix()
+        && position.source().equals(shown.source())
+        && Position.TIME_ORDER.compare(position, shown) <= 0
+        && held.merges().stream().noneMatch(MergeState::holdsFacts)
+        && ImportedMerges.fromFacts(stated, scope).steppedBackAtMillis()
+            > ImportedMerges.fromFacts(held, scope).steppedBackAtMillis();
   }
 
   /**
@@ -187,6 +203,7 @@ final class ImportAdmission {
         .selectEvents(event -> movesTrack || !FederatedFacts.isPositionMark(event))
         .mapEvents(event -> event.isAlert() ? receiveAlert(event, held, nowMillis) : event)
         .joinFacts(omitted)
+        .joinFacts(ImportedMerges.fromFacts(held, scope).addTo(TrackFacts.NONE, scope))
         .joinDrop(new Drop(scope, false, getOrderMillis(stated, scope), dropOrigin));
   }
 

@@ -36,6 +36,7 @@ public final class LegacyRules {
     TrackFacts converted =
         facts
             .withEvents(List.of())
+            .withDrops(facts.drops().stream().map(Drop::toLegacyForm).toList())
             .withMerges(
                 facts.merges().stream()
                     .map(merge -> merge.withPositions(merge.primaryPosition(), null))

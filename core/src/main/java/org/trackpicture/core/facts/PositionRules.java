@@ -128,6 +128,15 @@ final class PositionRules {
     if (!position.hasFix()) {
       return Verdict.KEEPS;
     }
+    // A federate's new object can have been observed before the last position of the earlier one.
+    if (report.quality().startsTrack()
+        && isOwnId
+        && intervalMillis <= 0
+        && report.source().equals(attributes.source())
+        && statedStartMillis - 1 > FederatedFacts.getStatedDropMillis(batch.getFacts(held), report.source())
+        && ImportAdmission.canEndObject(report.source(), held, batch)) {
+      return new Verdict(Outcome.STARTS_TRACK, position);
+    }
     if (!isExact && !held.dropped()) {
       reportingSources.addReport(held, report);
     }

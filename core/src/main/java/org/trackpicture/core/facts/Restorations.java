@@ -99,7 +99,9 @@ public final class Restorations {
     TrackFacts before = earlier.attributes().facts().explicitFacts();
     TrackFacts after = present.attributes().facts().explicitFacts();
     String aliasId = Scope.getAliasId(earlier.attributes().source());
+    Scope scope = Scope.ofSource(earlier.attributes().source());
     return !MergedFacts.isMerged(before.joinFacts(after), aliasId)
+        || ImportedMerges.fromFacts(after, scope).steppedBackAtMillis() > ImportedMerges.fromFacts(before, scope).steppedBackAtMillis()
         || (MergeTree.hasAliases(before.merges())
             && IdReuse.getEndedAtMillis(after, "") > IdReuse.getEndedAtMillis(before, ""));
   }

@@ -120,36 +120,14 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     return addPosition(state, ownFacts, statement.withValues(values), filter);
   }
 
-  /**
-   * Returns {@code track} with the merges that {@link MergeLink} reads. They name only this
-   * cluster's own aliases, and a former primary that is exported too.
-   */
-  ExportedTrack addMerges(ExportedTrack track, TrackState state, EndedMerges endedMerges) {
-    TrackFacts facts = state.attributes().facts().explicitFacts();
-    Statement statement = track.statement();
+  /** Returns whether {@code aliasId} is an own id that passes the filter as {@code primary} does. */
+  boolean canNameAlias(String aliasId, TrackState primary) {
     TrackFilter filter = federate.filter();
-    if (facts.merges().isEmpty() || !statement.isSupported() || filter == null) {
-      return track;
-    }
-    TrackFacts stated = statement.decisions();
-    for (String aliasId : state.attributes().getMergedIds()) {
-      if (facts.sources().stream().anyMatch(source -> source.scope().equals(new Scope("", aliasId)))
-          && filter.matchesValues(
-              new TrackState(aliasId, 0, 0, 0, state.observation(), state.attributes(), false))) {
-        stated =
-            stated.joinMerge(
-                new MergeState(
-                    aliasId,
-                    "",
-                    FederatedFacts.getObjectStartMillis(facts, new Scope("", aliasId)),
-                    MergeState.Phase.MERGED,
-                    Origin.NONE,
-                    false,
-                    null));
-      }
-    }
-    stated = endedMerges.addLinks(stated, facts);
-    return new ExportedTrack(track.id(), statement.withDecisions(stated), track.position());
+    return filter != null
+        && primary.attributes().facts().explicitFacts().sources().stream()
+            .anyMatch(source -> source.scope().equals(new Scope("", aliasId)))
+        && filter.matchesValues(
+            new TrackState(aliasId, 0, 0, 0, primary.observation(), primary.attributes(), false));
   }
 
   /** Returns the aliases of {@code state} that the federate has reported as tracks of their own. */

@@ -27,6 +27,14 @@ record ExportedTrack(String id, Statement statement, @Nullable Position position
     return new ExportedTrack(id, Statement.RETRACTION, null);
   }
 
+  /** Returns whether its position was observed before that of {@code previous}. */
+  boolean precedes(ExportedTrack previous) {
+    return position != null
+        && position.hasFix()
+        && previous.position != null
+        && position.observation().time() < previous.position.observation().time();
+  }
+
   void writeTo(@Nullable ExportedTrack previous, ByteWriter writer) {
     Position base = getBasePosition(previous);
     boolean hasStatement = previous == null || !statement.equals(previous.statement);

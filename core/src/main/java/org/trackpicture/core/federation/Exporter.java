@@ -41,7 +41,8 @@ final class Exporter {
   final int subscription;
   private final LocalCluster cluster;
   private final ExportRules rules;
-  private final EndedMerges endedMerges;
+  private final ExportedLinks links;
+  private final boolean readsLinks;
   private final int maxTrackCount;
   private final Map<String, Unsent> unsentAlerts = new LinkedHashMap<>();
   private final Map<String, Unsent> unsentChanges = new LinkedHashMap<>();
@@ -60,14 +61,14 @@ final class Exporter {
   Exporter(
       LocalCluster cluster,
       Federate federate,
-      int subscription,
-      int maxTrackCount,
+      GatewayMessage request,
       byte @Nullable [] heldHashes) {
     this.cluster = cluster;
     rules = new ExportRules(federate, cluster.settings());
-    endedMerges = new EndedMerges(rules, cluster.picture()::findTrack, this::findPrimary);
-    this.subscription = subscription;
-    this.maxTrackCount = maxTrackCount;
+    links = new ExportedLinks(rules, cluster.picture()::findTrack, this::findPrimary);
+    subscription = request.subscription();
+    maxTrackCount = request.maxTrackCount();
+    readsLinks = request.readsLinks();
     frameMillis = cluster.clock().getMonotonicMillis();
     for (int shard = 0; shard < cluster.settings().getShardCount(); shard++) {
       cluster.picture().getTracks(shard).forEach(state -> addState(state, unsentInitialStates));
@@ -248,9 +249,11 @@ final class Exporter {
     if (sent != null && isMove(sent.state(), state) && rules.canExport(state)) {
       return isAlias ? sent.track() : rules.selectMove(state, sent.track());
     }
-    return isAlias
-        ? rules.selectAliasExport(id, state)
-        : keepTime(rules.addMerges(rules.selectExport(state), state, endedMerges), state, sent);
+    if (isAlias) {
+      return rules.selectAliasExport(id, state);
+    }
+    ExportedTrack track = rules.selectExport(state);
+    return readsLinks ? links.addLinks(track, state) : keepTime(track, state, sent);
   }
 
   private @Nullable TrackState findPrimary(String id) {
@@ -259,7 +262,7 @@ final class Exporter {
   }
 
   /**
-   * The end of a merge can return a track to an earlier position, which an importer would take for
+   * The end of a merge can return a track to an earlier position, which a gateway of release 0.4.0 would take for
    * that of a gateway that lags, and ignore.
    */
   private static ExportedTrack keepTime(

@@ -182,8 +182,7 @@ final class GatewayLink implements LinkListener {
           new Exporter(
               cluster,
               federate,
-              lastMessage.subscription(),
-              lastMessage.maxTrackCount(),
+              lastMessage,
               receivedHashes);
     }
     if ((isReady
@@ -200,7 +199,7 @@ final class GatewayLink implements LinkListener {
       int subscription = importer == null ? 0 : importer.subscription;
       GatewayMessage message =
           new GatewayMessage(
-              isReady, subscription, federate.quota().maxTrackCount(), frame, unsentHashes);
+              isReady, subscription, federate.quota().maxTrackCount(), frame, unsentHashes, true);
       unsentHashes = null;
       links.sendMessage(peerId, Channel.PICTURE, RecordCodec.encode(message));
       nextFrameMillis = nowMillis + TimeBase.CHECK_INTERVAL_MILLIS;

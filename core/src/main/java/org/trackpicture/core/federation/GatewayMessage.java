@@ -12,14 +12,17 @@ import org.trackpicture.core.track.Precision;
  * @param maxTrackCount the sender's quota, beyond which only alerts are exported
  * @param heldHashes in the first message of a subscription, the result of {@link
  *     ImportAudit#hashHeldIds}, so that a full quota keeps the same tracks
+ * @param readsLinks whether the sender reads {@link Statement#links} and follows a position that
+ *     steps back, unlike a gateway of release 0.4.0
  */
 record GatewayMessage(
     boolean isReady,
     int subscription,
     int maxTrackCount,
     @Nullable Frame frame,
-    byte @Nullable [] heldHashes) {
-  static final GatewayMessage NONE = new GatewayMessage(false, 0, 0, null, null);
+    byte @Nullable [] heldHashes,
+    boolean readsLinks) {
+  static final GatewayMessage NONE = new GatewayMessage(false, 0, 0, null, null, false);
 
   /**
    * The next part of the stream that the receiver has asked for.

@@ -1,5 +1,10 @@
 package org.trackpicture.core.federation;
 
+import org.trackpicture.core.facts.ImportedMerges;
+import org.trackpicture.core.facts.Drop;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.Collection;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +43,7 @@ final class ImportAudit {
   private final Map<String, Suspicion> suspicionsById = new LinkedHashMap<>();
 
   private final Map<String, String> localIdsByHash = new HashMap<>();
+  private final Map<ImportedMerges.Key, Set<String>> holderIdsByMerge = new HashMap<>();
 
   /** The tracks and tombstones that this federate has moved last. */
   private final int[] heldCountsByShard;
@@ -52,7 +58,7 @@ final class ImportAudit {
     source = Scope.FEDERATE_PREFIX + federate.name();
     heldCountsByShard = new int[cluster.settings().getShardCount()];
     for (int shard = 0; shard < heldCountsByShard.length; shard++) {
-      cluster.picture().getTracks(shard).forEach(state -> indexId(state.id()));
+      cluster.picture().getTracks(shard).forEach(this::indexTrack);
       auditShard(shard, false, 0);
     }
   }
@@ -62,6 +68,8 @@ final class ImportAudit {
     auditShard(auditedShard, isStreamComplete, nowMillis);
     if (isAtFirstShard()) {
       localIdsByHash.values().removeIf(id -> cluster.picture().findTrack(id) == null);
+      holderIdsByMerge.forEach((key, ids) -> ids.removeIf(id -> !hasMerge(id, key)));
+      holderIdsByMerge.values().removeIf(Set::isEmpty);
     }
   }
 
@@ -123,6 +131,11 @@ final class ImportAudit {
             || (federate.isRevoked() && !Statement.RETRACTION.hasAmendmentsOf(held, scope)));
   }
 
+  TrackFacts findFacts(String id) {
+    TrackState state = cluster.picture().findTrack(id);
+    return state == null ? TrackFacts.NONE : findFacts(state);
+  }
+
   /** The facts of an alias are at its primary. */
   TrackFacts findFacts(TrackState state) {
     TrackState primary = cluster.findPrimary(state);
@@ -173,11 +186,33 @@ final class ImportAudit {
     heldCountsByShard[cluster.settings().shardMap().getShard(id)]++;
   }
 
-  void indexId(String id) {
-    String hash = ImportRules.findExportedHash(id, federate);
+  void indexTrack(TrackState state) {
+    String hash = ImportRules.findExportedHash(state.id(), federate);
     if (hash != null) {
-      localIdsByHash.put(hash, id);
+      localIdsByHash.put(hash, state.id());
     }
+    for (Drop drop : state.attributes().facts().explicitFacts().drops()) {
+      if (drop.importedMerges() != null && drop.scope().cluster().equals(federate.name())) {
+        String id = drop.scope().trackId().isEmpty() ? state.id() : drop.scope().trackId();
+        indexMerges(id, drop.importedMerges());
+      }
+    }
+  }
+
+  private void indexMerges(String id, ImportedMerges merges) {
+    for (ImportedMerges.Merge merge : merges.merges()) {
+      holderIdsByMerge.computeIfAbsent(merge.key(), unused -> new TreeSet<>()).add(id);
+    }
+  }
+
+  private boolean hasMerge(String id, ImportedMerges.Key key) {
+    return ImportedMerges.fromFacts(findFacts(id), Scope.ofSource(source)).merges().stream()
+        .anyMatch(merge -> merge.key().equals(key));
+  }
+
+  /** Returns the imports that have stored the merge with {@code key}. */
+  Collection<String> findHolderIds(ImportedMerges.Key key) {
+    return holderIdsByMerge.getOrDefault(key, Set.of());
   }
 
   Map<String, String> getLocalIdsByHash() {

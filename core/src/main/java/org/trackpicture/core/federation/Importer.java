@@ -1,5 +1,9 @@
 package org.trackpicture.core.federation;
 
+import org.trackpicture.core.federation.ImportedLinks.Inheritance;
+import org.trackpicture.core.facts.MergeState;
+import org.trackpicture.core.facts.ImportedMerges;
+import org.trackpicture.core.cluster.ClusterVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,6 +47,8 @@ final class Importer {
   /** A request that was submitted this long ago is in the picture, or has failed. */
   private static final int SETTLING_MILLIS = TimeBase.RESULT_BOUND_MILLIS;
 
+  private static final int MAX_LINK_COUNT = 32;
+
   private static final Set<RefusalReason> FINAL_REASONS =
       Set.of(RefusalReason.INVALID, RefusalReason.TOO_OLD, RefusalReason.IMPLAUSIBLE);
 
@@ -50,13 +56,16 @@ final class Importer {
     final String id;
     @Nullable ExportedTrack received;
     Statement statement = Statement.RETRACTION;
-    List<MergeLink> links = List.of();
 
-    /** The local amendments that the id's last reuse has ended. Its former aliases inherit them. */
-    Decisions formerDecisions = Decisions.NONE;
+    /** The record that was last submitted, or would have been under cluster version 8. */
+    ImportedMerges merges = ImportedMerges.NONE;
 
     @Nullable Position position;
     boolean needsFacts;
+
+    /** Whether the origin has returned to an earlier position, and no request has said so. */
+    boolean needsStepBack;
+
     boolean isAdmitted;
 
     /** Whether the audit has shown that the picture has no later state than {@link #received}. */
@@ -95,12 +104,14 @@ final class Importer {
   private final String source;
   private final Map<Long, Entry> entriesByNumber = new HashMap<>();
   private final Map<String, Entry> entriesById = new HashMap<>();
+  private final Map<String, Entry> primariesByAliasId = new HashMap<>();
   private final Set<Entry> waitingAlerts = new LinkedHashSet<>();
   private final Set<Entry> waitingTracks = new LinkedHashSet<>();
   private final Set<Entry> failedTracks = new LinkedHashSet<>();
   private final Set<Entry> refusedTracks = new HashSet<>();
   private final Set<Entry> overQuotaTracks = new LinkedHashSet<>();
   private final Interval retryInterval = new Interval();
+  private final ImportedLinks links;
   final ImportAudit audit;
 
   /** The tombstones of tracks that another stream had selected for a full quota. */
@@ -124,6 +135,7 @@ final class Importer {
     this.detailFilter = detailFilter;
     source = Scope.FEDERATE_PREFIX + federate.name();
     audit = new ImportAudit(cluster, federate, this::isInconsistent);
+    links = new ImportedLinks(source, audit::findFacts, this::findMerges, audit::findHolderIds);
     isComplete = federate.isRevoked();
   }
 
@@ -183,9 +195,14 @@ final class Importer {
           || !track.statement().equals(previous.statement())) {
         // A new entry's statement can be in the picture already, from an earlier stream.
         entry.needsFacts |= previous != null;
-        entry.statement = ImportRules.convertStatement(track.statement(), source, detailFilter);
-        entry.links = MergeLink.readLinks(track.statement(), this::convertId);
+        List<MergeLink> converted =
+            track.statement().links().stream()
+                .limit(MAX_LINK_COUNT)
+                .map(link -> link.convertId(this::convertId))
+                .toList();
+        setStatement(entry, ImportRules.convertStatement(track.statement(), source, detailFilter).withLinks(converted));
       }
+      entry.needsStepBack |= previous != null && track.precedes(previous);
       entry.position =
           track.position() == null || !entry.statement.isSupported()
               ? null
@@ -193,9 +210,17 @@ final class Importer {
                   track.position(), precision, cluster.settings().precision(), source);
     } catch (MalformedDataException exception) {
       cluster.counters().incrementCounter("federation_invalid_tracks");
-      entry.statement = Statement.RETRACTION;
+      setStatement(entry, Statement.RETRACTION);
       entry.position = null;
     }
+  }
+
+  private void setStatement(Entry entry, Statement statement) {
+    entry.statement.links().forEach(link -> primariesByAliasId.remove(link.trackId(), entry));
+    entry.statement = statement;
+    statement.links().stream()
+        .filter(MergeLink::isActive)
+        .forEach(link -> primariesByAliasId.put(link.trackId(), entry));
   }
 
   private void queueEntry(Entry entry, long nowMillis) {
@@ -212,7 +237,7 @@ final class Importer {
   }
 
   void onChanged(TrackState state) {
-    audit.indexId(state.id());
+    audit.indexTrack(state);
   }
 
   /** Call it once per {@link TimeBase#REFRESH_INTERVAL_MILLIS} while the stream is current. */
@@ -251,30 +276,41 @@ final class Importer {
         && nowMillis - entry.receivedAtMillis > SETTLING_MILLIS
         && (state.dropped()
             ? isHiddenPosition(entry, entry.position, state)
-            : isIgnoredPosition(entry.position, state))) {
+            : isIgnoredPosition(entry.position, state)
+                || (hasLaterPosition(state, entry.position)
+                    && entry.statement.canHaveSteppedBack()
+                    && canStepBack(state)))) {
       return true;
     }
     TrackFacts held = audit.findFacts(state);
-    return (!cluster.findPrimary(state).dropped()
-            || (entry.statement.isLive()
-                && FederatedFacts.isRetracted(held, Scope.ofSource(source))))
-        && !inheritDecisions(entry, held).isHeldIn(held, source);
+    Scope scope = Scope.ofSource(source);
+    if (cluster.findPrimary(state).dropped()
+        && !(entry.statement.isLive() && FederatedFacts.isRetracted(held, scope))) {
+      return false;
+    }
+    Inheritance inheritance = inheritDecisions(entry, held);
+    return !inheritance.statement().isHeldIn(held, source)
+        || (storesMerges()
+            && !inheritance.merges().merges().equals(ImportedMerges.fromFacts(held, scope).merges()));
   }
 
-  private Statement inheritDecisions(Entry entry, TrackFacts held) {
-    return MergeLink.inheritDecisions(
-        entry.statement,
-        source,
-        entry.links,
-        held,
-        id -> {
-          TrackState state = cluster.picture().findTrack(id);
-          return state == null ? TrackFacts.NONE : audit.findFacts(state);
-        },
-        id -> {
-          Entry linked = entriesById.get(id);
-          return linked == null ? Decisions.NONE : linked.formerDecisions;
-        });
+  private boolean storesMerges() {
+    return cluster.roster().get().clusterVersion() >= ClusterVersions.V8;
+  }
+
+  private Inheritance inheritDecisions(Entry entry, TrackFacts held) {
+    return links.inheritDecisions(entry.id, entry.statement, joinMerges(entry, held));
+  }
+
+  private ImportedMerges findMerges(String id) {
+    return joinMerges(entriesById.get(id), audit.findFacts(id));
+  }
+
+  private ImportedMerges joinMerges(@Nullable Entry entry, TrackFacts held) {
+    ImportedMerges merges = ImportedMerges.fromFacts(held, Scope.ofSource(source));
+    return entry == null || entry.merges.equals(ImportedMerges.NONE)
+        ? merges
+        : merges.joinMerges(entry.merges);
   }
 
   /** Submits the waiting tracks for which the quota has room. */
@@ -350,7 +386,7 @@ final class Importer {
             || statement.isWithdrawn()
             || (isFirst
                 && (!statement.decisions().equals(TrackFacts.NONE)
-                    || !entry.links.isEmpty()
+                    || !statement.links().isEmpty()
                     || (state != null
                         && audit.findFacts(state).findSource(source) != null
                         && !statement.isHeldIn(audit.findFacts(state), source))));
@@ -388,19 +424,55 @@ final class Importer {
       return position;
     }
     long heldTime = state.observation().time();
-    if (entry.statement.endsObjectAt(cluster.settings().precision().toMillis(heldTime))) {
+    long heldMillis = cluster.settings().precision().toMillis(heldTime);
+    if (hasLaterPosition(state, position)) {
+      TrackFacts held = audit.findFacts(state);
+      entry.needsStepBack |=
+          (entry.isAudited && entry.statement.canHaveSteppedBack()) || hasAliasLeft(entry, held);
+      // A new object can have been observed before the last position of the earlier one.
+      long droppedAtMillis = FederatedFacts.getStatedDropMillis(entry.statement.decisions(), source);
+      if (entry.needsStepBack && droppedAtMillis > FederatedFacts.getStatedDropMillis(held, source)) {
+        heldMillis = Math.min(heldMillis, droppedAtMillis);
+      }
+    }
+    if (entry.statement.endsObjectAt(heldMillis)) {
       entry.needsFacts = true;
-      entry.formerDecisions = FederatedFacts.selectLocalDecisions(state.attributes().decisions());
+      entry.merges =
+          entry.merges.joinFormerDecisions(
+              FederatedFacts.selectLocalDecisions(state.attributes().decisions()));
       return position.withObservation(position.observation(), position.quality().withNewTrack());
     }
-    // After a separation, the federate's track returns to its own position without a later time.
-    if (isIgnoredPosition(position, state)
+    if (entry.needsStepBack && canStepBack(state)) {
+      entry.needsFacts = true;
+    } else if (isIgnoredPosition(position, state)
         && (entry.isAudited
+            || entry.needsStepBack
             || (position.quality().isUndated() && heldTime == position.observation().time()))) {
+      // The position must replace a later one, whose time cannot fall.
       entry.position = position.toUndatedAt(heldTime + 1);
       entry.needsFacts = true;
     }
+    entry.needsStepBack &= canStepBack(state);
     return entry.position;
+  }
+
+  /** The position of a track that is merged here must not fall below those of its other ids. */
+  private boolean canStepBack(TrackState state) {
+    return storesMerges()
+        && state.attributes().getMerges().stream()
+            .allMatch(merge -> merge.phase() == MergeState.Phase.SEPARATED);
+  }
+
+  private boolean hasLaterPosition(TrackState state, Position position) {
+    return position.hasFix()
+        && state.attributes().source().equals(source)
+        && state.observation().time() > position.observation().time();
+  }
+
+  /** Returns whether the statement ends a merge that is active in the {@code held} facts. */
+  private boolean hasAliasLeft(Entry entry, TrackFacts held) {
+    ImportedMerges stored = ImportedMerges.fromFacts(held, Scope.ofSource(source));
+    return stored.hasEndedIn(links.inheritDecisions(entry.id, entry.statement, stored).merges());
   }
 
   /** A retraction of a tombstone makes no version, so only its effect on a report is visible. */
@@ -441,10 +513,20 @@ final class Importer {
     Statement.History history =
         new Statement.History(source, entry.fieldMask, entry.reportedAtMillis);
     Precision precision = cluster.settings().precision();
-    boolean startsTrack = position != null && position.quality().startsTrack();
+    Inheritance inheritance = inheritDecisions(entry, held);
+    entry.merges = inheritance.merges().withPrimaryId("").withSteppedBackAt(0);
     TrackFacts facts =
-        inheritDecisions(entry, startsTrack ? TrackFacts.NONE : held)
-            .createFacts(history, position, entry.statedAtMillis, precision);
+        inheritance.statement().createFacts(history, position, entry.statedAtMillis, precision);
+    if (storesMerges()) {
+      Entry primary = entry.statement.isSupported() ? null : primariesByAliasId.get(entry.id);
+      facts =
+          entry
+              .merges
+              .withPrimaryId(primary != null && primary.isAdmitted ? primary.id : "")
+              .withSteppedBackAt(entry.needsStepBack && position != null ? entry.statedAtMillis : 0)
+              .addTo(facts, scope);
+    }
+    entry.needsStepBack &= position == null;
     // A retraction alone would leave the amendments that a merge here has inherited.
     return federate.isRevoked()
         ? facts.joinFacts(
@@ -477,7 +559,10 @@ final class Importer {
     entry.pendingCount--;
     boolean isSaved = result instanceof Result.Saved || result instanceof Result.Superseded;
     RefusalReason reason = result instanceof Result.Refused refused ? refused.reason() : null;
-    entry.needsFacts |= !isSaved && request instanceof Request.Facts;
+    if (!isSaved && request instanceof Request.Facts submitted) {
+      entry.needsFacts = true;
+      entry.needsStepBack |= ImportedMerges.getSteppedBackAtMillis(submitted.facts()) != 0;
+    }
     if (entry.statement.isLive()
         && (reason == RefusalReason.INVALID || reason == RefusalReason.IMPLAUSIBLE)) {
       refusedTracks.add(entry);

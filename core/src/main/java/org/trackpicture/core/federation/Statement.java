@@ -32,18 +32,23 @@ import org.trackpicture.core.track.Precision;
  * @param isSupported false if the cluster retracts the track
  * @param isReported whether a report has followed the drops, unlike in a track of an alert alone
  * @param values the sensors' values in the view of the cluster's own facts
- * @param decisions the amendments, drops and events, with their times, and the merges of {@link
- *     MergeLink}
+ * @param decisions the amendments, drops and events, with their times
+ * @param links empty for a gateway of release 0.4.0, which could not read them
  */
 record Statement(
     boolean isSupported,
     boolean isReported,
     boolean isWithdrawn,
     Description values,
-    TrackFacts decisions) {
+    TrackFacts decisions,
+    List<MergeLink> links) {
   /** Says only that the track is no longer exported. */
   static final Statement RETRACTION =
       new Statement(false, false, false, Description.NONE, TrackFacts.NONE);
+
+  Statement(boolean isSupported, boolean isReported, boolean isWithdrawn, Description values, TrackFacts decisions) {
+    this(isSupported, isReported, isWithdrawn, values, decisions, List.of());
+  }
 
   /**
    * {@code ownFacts} have their ended alerts marked. An amendment outlives a drop and an expiry.
@@ -83,11 +88,11 @@ record Statement(
   }
 
   Statement toSupported() {
-    return new Statement(true, isReported, isWithdrawn, values, decisions);
+    return new Statement(true, isReported, isWithdrawn, values, decisions, links);
   }
 
   Statement toUnreported() {
-    return new Statement(isSupported, false, isWithdrawn, values, decisions);
+    return new Statement(isSupported, false, isWithdrawn, values, decisions, links);
   }
 
   /** Returns the time of its latest live alert, by a clock that the importer accepts. */
@@ -118,11 +123,15 @@ record Statement(
   }
 
   Statement withDecisions(TrackFacts newDecisions) {
-    return new Statement(isSupported, isReported, isWithdrawn, values, newDecisions);
+    return new Statement(isSupported, isReported, isWithdrawn, values, newDecisions, links);
   }
 
   Statement withValues(Description newValues) {
-    return new Statement(isSupported, isReported, isWithdrawn, newValues, decisions);
+    return new Statement(isSupported, isReported, isWithdrawn, newValues, decisions, links);
+  }
+
+  Statement withLinks(List<MergeLink> newLinks) {
+    return new Statement(isSupported, isReported, isWithdrawn, values, decisions, newLinks);
   }
 
   /**
@@ -136,6 +145,11 @@ record Statement(
             .flatMap(amended -> Stream.of(amended.affiliationOrigin(), amended.labelOrigin()))
             .anyMatch(
                 origin -> origin.operator().isEmpty() && origin.decidedAtMillis() > timeMillis);
+  }
+
+  /** Returns whether its origin has had a merge or a reuse, which can return a position in time. */
+  boolean canHaveSteppedBack() {
+    return !links.isEmpty() || endsObjectAt(0);
   }
 
   /** Returns whether it has an alert that has not ended. */

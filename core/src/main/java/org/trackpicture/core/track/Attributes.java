@@ -1,5 +1,6 @@
 package org.trackpicture.core.track;
 
+import org.trackpicture.core.facts.ImportedMerges;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -255,6 +256,16 @@ public record Attributes(
   /** Returns the id into which this one is merged, or null unless this is an alias's tombstone. */
   public @Nullable String findPrimaryId() {
     return MergedFacts.findPrimaryId(facts.explicitFacts());
+  }
+
+  /** Returns the import into which the origin has merged this retracted one, or an empty text. */
+  public String getImportedPrimaryId() {
+    return ImportedMerges.getPrimaryId(facts.explicitFacts());
+  }
+
+  /** Returns when the origin of an import has last returned it to an earlier position, or 0. */
+  public long getSteppedBackAtMillis() {
+    return ImportedMerges.getSteppedBackAtMillis(facts.explicitFacts());
   }
 
   public Accuracy getAccuracy() {

@@ -36,6 +36,7 @@ final class SimulatedFederation {
   Observer observer = (sender, datagram) -> {};
   private final List<String> names = new ArrayList<>();
   private final Map<String, Endpoint> endpointsByKey = new HashMap<>();
+  private final ImportsStepBackWithOrigin steps = new ImportsStepBackWithOrigin();
 
   /**
    * Adds a cluster whose posts have keys of their own. It lacks the invariants that derive a track
@@ -76,6 +77,7 @@ final class SimulatedFederation {
               cluster.history.addPossibleDrop(track.id(), Long.MAX_VALUE);
           }
         });
+    cluster.invariants.add(steps.createInvariant(name));
     clusters.add(cluster);
     names.add(name);
     roster
@@ -84,6 +86,13 @@ final class SimulatedFederation {
             post ->
                 endpointsByKey.put(getKey(cluster, post.id()), new Endpoint(cluster, post.id())));
     return cluster;
+  }
+
+  void keepOnlyOrderInvariants() {
+    for (SimulatedCluster cluster : clusters) {
+      cluster.invariants.removeIf(invariant -> !(invariant instanceof MonotonicPicture));
+      cluster.invariants.add(steps.createInvariant(getName(cluster)));
+    }
   }
 
   String getName(SimulatedCluster cluster) {

@@ -15,14 +15,16 @@ import org.trackpicture.core.track.TrackState;
  * @param pathsById the active merges that lead from each id to the track
  * @param links the merges of its present and former aliases
  * @param positionId the id whose position the version shows, which can be a former alias
+ * @param steppedBackAtMillis of an import, which {@link ImportsStepBackWithOrigin} checks
  */
-record TrackMembers(Map<String, Set<Link>> pathsById, Set<Link> links, String positionId) {
-  static final TrackMembers UNMERGED = new TrackMembers(Map.of("", Set.of()), Set.of(), "");
+record TrackMembers(Map<String, Set<Link>> pathsById, Set<Link> links, String positionId, long steppedBackAtMillis) {
+  static final TrackMembers UNMERGED = new TrackMembers(Map.of("", Set.of()), Set.of(), "", 0);
 
   record Link(String aliasId, long startedAtMillis, boolean isActive) {}
 
   static TrackMembers fromVersion(TrackState track) {
-    if (track.attributes().getMerges().isEmpty()) return UNMERGED;
+    long steppedBackAtMillis = track.attributes().getSteppedBackAtMillis();
+    if (track.attributes().getMerges().isEmpty() && steppedBackAtMillis == 0) return UNMERGED;
     Map<String, Set<Link>> pathsById = new HashMap<>(UNMERGED.pathsById);
     Set<Link> links = new HashSet<>();
     // Merges are sorted by their alias, which is greater than its primary.
@@ -37,7 +39,7 @@ record TrackMembers(Map<String, Set<Link>> pathsById, Set<Link> links, String po
         path.add(link);
       }
     }
-    return new TrackMembers(pathsById, links, Scope.getAliasId(track.attributes().source()));
+    return new TrackMembers(pathsById, links, Scope.getAliasId(track.attributes().source()), steppedBackAtMillis);
   }
 
   /** Returns whether {@code trackId} has belonged to the track until the {@code later} version. */
@@ -56,6 +58,7 @@ record TrackMembers(Map<String, Set<Link>> pathsById, Set<Link> links, String po
 
   /** Returns whether the {@code later} version can have an earlier position than this one. */
   boolean hasPositionLeft(TrackMembers later) {
+    if (later.steppedBackAtMillis > steppedBackAtMillis) return true;
     return !isKeptIn(positionId, later) && hasMergeEnded(later);
   }
 

@@ -41,9 +41,7 @@ abstract class FederatedClusters {
 
   /** The other invariants expect that each id has only the effects of its own requests. */
   void keepOnlyOrderInvariant() {
-    federation.clusters.forEach(
-        cluster ->
-            cluster.invariants.removeIf(invariant -> !(invariant instanceof MonotonicPicture)));
+    federation.keepOnlyOrderInvariants();
   }
 
   void submitPosition(String trackId, double latitude, Quality quality) {

@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.trackpicture.core.track.Observation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -20,7 +21,6 @@ import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** A federate changes only its own contribution, and that equals its statement. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -397,16 +397,6 @@ class FederatedImportTest extends FederatedClusters {
   }
 
   @Test
-  @ExpectedFailure(bug = "separated-import-has-later-time", message = "imported time")
-  void primaryReturnsToItsOwnTimeAfterASeparationThatNoStreamHasSent() {
-    primaryReturnsToItsOwnPositionAfterASeparationThatNoStreamHasSent();
-
-    assertThat(getPicture(bravo).get("alpha:p").observation().time())
-        .as("imported time")
-        .isEqualTo(getPicture(alpha).get("p").observation().time());
-  }
-
-  @Test
   void primaryReturnsToItsOwnPositionAfterASeparationThatNoStreamHasSent() {
     connectClusters(TrackFilter.ALL);
     saveReport(alpha, "p", 0, FRIEND);
@@ -421,7 +411,30 @@ class FederatedImportTest extends FederatedClusters {
     setFilter(TrackFilter.ALL, List.of());
 
     waitUntil(() -> isShown(bravo, "alpha:p") && getLatitude(bravo, "alpha:p") == 0);
-    assertThat(getAttributes(bravo, "alpha:p").quality().isUndated()).isTrue();
+    assertThat(getAttributes(bravo, "alpha:p").quality().isUndated()).isFalse();
+    assertThat(getPicture(bravo).get("alpha:p").observation().time())
+        .as("imported time")
+        .isEqualTo(getPicture(alpha).get("p").observation().time());
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.05})
+  void primaryReturnsToItsOwnTimeAtEachSeparation(double aliasLatitude) {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "p", 0, FRIEND);
+    scheduler.runForMillis(31_000);
+    saveReport(alpha, "q", aliasLatitude, FRIEND);
+    Observation own = getPicture(bravo).get("alpha:p").observation();
+    for (int count = 0; count < 2; count++) {
+      mergeTracks(alpha, "q", "p");
+      assertThat(getPicture(bravo).get("alpha:p").observation()).isNotEqualTo(own);
+      assertThat(getAttributes(bravo, "alpha:q").getImportedPrimaryId()).isEqualTo("alpha:p");
+
+      mergeTracks(alpha, "q", "");
+
+      assertThat(getPicture(bravo).get("alpha:p").observation()).isEqualTo(own);
+      assertThat(getAttributes(bravo, "alpha:q").getImportedPrimaryId()).isEmpty();
+    }
   }
 
   @Test

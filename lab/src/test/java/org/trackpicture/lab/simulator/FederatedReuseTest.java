@@ -15,7 +15,6 @@ import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackFilter;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** An importer's amendment stays with its object when one of the exporter's ids ends. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -143,15 +142,110 @@ class FederatedReuseTest extends FederatedClusters {
     assertImportAffiliation("q", HOSTILE);
   }
 
-  @Test
-  @ExpectedFailure(bug = "unshared-id-takes-amendment", message = "affiliation of q")
-  void separatedAliasKeepsTheAmendmentOfAPrimaryThatIsNoLongerShared() {
+  @ParameterizedTest
+  @CsvSource({"marking, false", "marking, true", "area, true"})
+  void separatedAliasKeepsTheAmendmentOfAPrimaryThatIsNoLongerShared(
+      String cause, boolean restartsGateways) {
     separateAmendedImportInOutage();
-    saveReport(alpha, "p", 0.01, FRIEND.withValue(Field.MARKING, "secret"));
+    if (cause.equals("marking")) {
+      saveReport(alpha, "p", 0.01, FRIEND.withValue(Field.MARKING, "secret"));
+    } else {
+      setFilter(FederatedWorkload.FILTER, List.of());
+      saveReport(alpha, "p", -0.001, FRIEND);
+    }
     submitPosition("q", 0.01, Quality.NONE);
+    if (restartsGateways) restartGateways();
     endOutage();
 
+    assertThat(isShown(bravo, "alpha:p")).isFalse();
     assertImportAffiliation("q", HOSTILE);
+  }
+
+  @Test
+  void aliasThatCrossesAfterItsPrimarysReuseKeepsTheAmendment() {
+    createImports(false);
+    mergeTracks(alpha, "q", "p");
+    amendImport("p");
+    startOutage();
+    reuseId("p", 1);
+    saveReport(alpha, "q", 0.01, FRIEND.withValue(Field.MARKING, "secret"));
+    endOutage();
+    assertImportAffiliation("p", Affiliation.FRIEND);
+    restartGateways();
+
+    setFilter(TrackFilter.ALL, List.of("secret"));
+    scheduler.runForMillis(10_000);
+
+    assertImportAffiliation("q", HOSTILE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"q, p, false", "q, p, true", "p, q, true"})
+  void mergeAndReuseInOneOutagePassOnOnlyTheMergedObjectsAmendment(
+      String reusedId, String otherId, boolean isReusedBeforeMerge) {
+    createImports(false);
+    amendImport(reusedId);
+    startOutage();
+    if (isReusedBeforeMerge) reuseId(reusedId, 0.01);
+    mergeTracks(alpha, "q", "p");
+    reuseId(reusedId, 1);
+    submitPosition(otherId, 0.01, Quality.NONE);
+    endOutage();
+
+    assertImportAffiliation(otherId, isReusedBeforeMerge ? Affiliation.FRIEND : HOSTILE);
+    assertImportAffiliation(reusedId, Affiliation.FRIEND);
+  }
+
+  @Test
+  void separationOfAThirdIdLeavesTheAmendmentOfAnEndedAlias() {
+    createImports(false);
+    saveReport(alpha, "r", 0.01, FRIEND);
+    amendImport("q");
+    mergeTracks(alpha, "q", "p");
+    reuseId("q", 1);
+    mergeTracks(alpha, "r", "p");
+
+    mergeTracks(alpha, "r", "");
+
+    assertImportAffiliation("p", HOSTILE);
+    assertImportAffiliation("r", Affiliation.FRIEND);
+  }
+
+  @Test
+  void separatedAliasTakesItsAmendmentFromATrackThatHasAnotherAlias() {
+    createImports(false);
+    saveReport(alpha, "r", 0.01, FRIEND);
+    amendImport("q");
+    mergeTracks(alpha, "q", "p");
+    mergeTracks(alpha, "r", "p");
+
+    mergeTracks(alpha, "q", "");
+
+    assertImportAffiliation("p", Affiliation.FRIEND);
+    assertImportAffiliation("q", HOSTILE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void objectThatWasObservedBeforeTheLastPositionOfItsIdEndsTheAmendment(boolean isInNewStream) {
+    createImports(false);
+    amendImport("p");
+    Request.Report first = workload.createReport(alpha, "p", true, FRIEND);
+    scheduler.runForMillis(2_000);
+    submitPosition("p", 1, Quality.NONE);
+    scheduler.runForMillis(2_000);
+    if (isInNewStream) {
+      startOutage();
+      restartGateways();
+    }
+
+    saveRequest(
+        alpha,
+        new Request.Report("p", first.observation(), "sensor", FRIEND, Quality.NONE.withNewTrack()));
+    endOutage();
+
+    assertThat(getPicture(bravo).get("alpha:p").observation()).isEqualTo(first.observation());
+    assertImportAffiliation("p", Affiliation.FRIEND);
   }
 
   @ParameterizedTest
@@ -197,6 +291,14 @@ class FederatedReuseTest extends FederatedClusters {
   private void startOutage() {
     federation.separatedClusters.add(alpha);
     scheduler.runForMillis(10_000);
+  }
+
+  private void restartGateways() {
+    for (int postId = 0; postId < 2; postId++) {
+      bravo.getMachine(postId).crashProcess();
+      bravo.getMachine(postId).startProcess();
+      scheduler.runForMillis(5_000);
+    }
   }
 
   private void endOutage() {

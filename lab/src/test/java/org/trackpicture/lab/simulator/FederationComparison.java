@@ -371,12 +371,10 @@ final class FederationComparison extends FederatedClusters {
     return null;
   }
 
-  /** A position to which a separation returns an import is undated there. */
   private static boolean hasWrongTime(@Nullable TrackState imported, @Nullable TrackState track) {
     return imported != null
         && track != null
         && !imported.dropped()
-        && !imported.attributes().quality().isUndated()
         && imported.observation().time() != track.observation().time();
   }
 

@@ -72,8 +72,8 @@ final class BinaryStreamEncoder implements StreamEncoder {
 
   @Override
   public void encodeRemoval(Step step, EncodingContext context, OutputBuffer output) {
-    String primaryId = step.track().attributes().findPrimaryId();
-    if (hasDropTime && step.track().dropped() && primaryId != null) {
+    String primaryId = TrackDetailsJson.getPrimaryId(step.track().attributes());
+    if (hasDropTime && step.track().dropped() && !primaryId.isEmpty()) {
       writeMessage(StreamMessages.encodeMerge(step.track().id(), primaryId), output);
     }
     output

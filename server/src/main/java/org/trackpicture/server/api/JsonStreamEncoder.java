@@ -51,7 +51,7 @@ final class JsonStreamEncoder implements StreamEncoder {
       output
           .putBytes(TrackDetailsJson.DROPPED_AT)
           .putInteger(context.getDroppedAtMillis(step.track()));
-      String primaryId = Objects.requireNonNullElse(step.track().attributes().findPrimaryId(), "");
+      String primaryId = TrackDetailsJson.getPrimaryId(step.track().attributes());
       TrackDetailsJson.writeText(TrackDetailsJson.MERGED_INTO, primaryId, output);
       TrackDetailsJson.writeUnsharingFederate(step.track().attributes(), output);
     }

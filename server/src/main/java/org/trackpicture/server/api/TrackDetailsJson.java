@@ -47,6 +47,7 @@ final class TrackDetailsJson {
   private static final byte[] UNDATED = encodeText(",\"undated\":true");
   private static final byte[] REPORTED_AFFILIATION = encodeText(",\"reported_affiliation\":");
   private static final byte[] REPORTED_LABEL = encodeText(",\"reported_label\":");
+  private static final byte[] STEPPED_BACK_AT = encodeText(",\"stepped_back_at\":");
   private static final byte[] REVIVED_AT = encodeText(",\"revived_at\":");
   private static final byte[] MERGED_IDS = encodeText(",\"merged_ids\":[");
   static final byte[] MERGED_INTO = encodeText(",\"merged_into\":");
@@ -93,6 +94,7 @@ final class TrackDetailsJson {
     writeStatements(CLAIMS, DisputedClaims.listClaims(attributes), output);
     writeTime(DROPPED_AT, attributes.getDroppedAtMillis(), output);
     writeTime(REVIVED_AT, attributes.revivedAtMillis(), output);
+    writeTime(STEPPED_BACK_AT, attributes.getSteppedBackAtMillis(), output);
     writeText(SOURCE, attributes.getSourceName(), output);
     List<String> mergedIds = attributes.getMergedIds();
     if (!mergedIds.isEmpty()) {
@@ -100,9 +102,16 @@ final class TrackDetailsJson {
       mergedIds.forEach(id -> output.putJsonString(id).putByte(','));
       output.setByte(output.getLength() - 1, ']');
     }
-    writeText(MERGED_INTO, Objects.requireNonNullElse(attributes.findPrimaryId(), ""), output);
+    writeText(MERGED_INTO, getPrimaryId(attributes), output);
     writeText(ORIGIN, Scope.ofSource(attributes.source()).cluster(), output);
     writeUnsharingFederate(attributes, output);
+  }
+
+  /** Returns the track into which this cluster or the track's origin has merged it, or an empty text. */
+  static String getPrimaryId(Attributes attributes) {
+    return attributes.view().isLive() || findUnsharingFederate(attributes).isEmpty()
+        ? Objects.requireNonNullElse(attributes.findPrimaryId(), "")
+        : attributes.getImportedPrimaryId();
   }
 
   static void writeUnsharingFederate(Attributes attributes, OutputBuffer output) {

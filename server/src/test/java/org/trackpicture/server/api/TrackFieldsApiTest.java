@@ -1,5 +1,6 @@
 package org.trackpicture.server.api;
 
+import org.trackpicture.core.facts.ImportedMerges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
 
@@ -151,6 +152,25 @@ class TrackFieldsApiTest extends ApiFixture {
 
       assertThat(stream.readMessage().toString())
           .contains("\"dropped_at\":1800000000900,\"unshared_by\":\"alpha\"");
+    }
+  }
+
+  @Test
+  void importStatesTheMergesOfItsOrigin() throws Exception {
+    Scope scope = Scope.ofSource("federate:alpha");
+    TrackState track = FakePost.joinRequests(null, createReport("federate:alpha", HOSTILE, 0));
+    publishVersion(track, 1);
+    TrackFacts facts = ImportedMerges.NONE.withSteppedBackAt(7).addTo(TrackFacts.NONE, scope);
+    TrackFacts retraction = TrackFacts.NONE.joinDrop(new Drop(scope, false, NOW_MILLIS + 900, Origin.NONE));
+    retraction = ImportedMerges.NONE.withPrimaryId("alpha:p").addTo(retraction, scope);
+    try (MessageStream stream = openStream("")) {
+      stream.readMessage();
+      stream.readMessage();
+
+      publishVersion(FakePost.joinRequests(track, new Request.Facts("a", facts)), 2);
+      assertThat(stream.readMessage().toString()).contains("\"stepped_back_at\":7");
+      publishVersion(FakePost.joinRequests(track, new Request.Facts("a", retraction)), 3);
+      assertThat(stream.readMessage().toString()).contains("\"merged_into\":\"alpha:p\",\"unshared_by\":\"alpha\"");
     }
   }
 
