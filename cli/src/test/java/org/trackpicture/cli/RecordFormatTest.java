@@ -58,7 +58,8 @@ class RecordFormatTest {
    */
   private static final Map<String, String> GATED_ENDINGS =
       Map.of(
-          "isDeferred; @Nullable ImportedMerges importedMerges; long formerStartMillis;", "isDeferred;",
+          "isDeferred; @Nullable ImportedMerges importedMerges; long formerStartMillis;",
+              "isDeferred;",
           "decisions; List<MergeLink> links;", "decisions;",
           "primaryPosition; @Nullable Position aliasPosition;", "primaryPosition;",
           "shownKinds; List<ShownAlert> shownAlerts;", "shownAlerts;",

@@ -1,8 +1,8 @@
 package org.trackpicture.client;
 
-import java.util.Objects;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** The rule that keeps a shown track from going back, in version and in observation time. */
@@ -60,7 +60,8 @@ final class TrackOrder {
    */
   static Track holdPosition(Track shown, Track received) {
     if (received.observedAt() >= shown.observedAt()
-        || Objects.requireNonNullElse(received.steppedBackAt(), 0L) > Objects.requireNonNullElse(shown.steppedBackAt(), 0L)
+        || Objects.requireNonNullElse(received.steppedBackAt(), 0L)
+            > Objects.requireNonNullElse(shown.steppedBackAt(), 0L)
         || !received.mergedIds().containsAll(shown.mergedIds())) {
       return received;
     }

@@ -1,9 +1,9 @@
 package org.trackpicture.core.facts;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Origin;
 
 /**
@@ -18,8 +18,13 @@ import org.trackpicture.core.track.Origin;
  * @param formerStartMillis when the last object began that a reuse has ended during a merge, or 0
  */
 public record Drop(
-    Scope scope, boolean isByOperator, long droppedAtMillis, Origin origin, boolean isDeferred,
-    @Nullable ImportedMerges importedMerges, long formerStartMillis) {
+    Scope scope,
+    boolean isByOperator,
+    long droppedAtMillis,
+    Origin origin,
+    boolean isDeferred,
+    @Nullable ImportedMerges importedMerges,
+    long formerStartMillis) {
   static final Comparator<Drop> KEY_ORDER =
       Comparator.comparing(Drop::scope)
           .thenComparing(Drop::isByOperator)
@@ -34,7 +39,14 @@ public record Drop(
   }
 
   Drop withDeferred(boolean newIsDeferred) {
-    return new Drop(scope, isByOperator, droppedAtMillis, origin, newIsDeferred, importedMerges, formerStartMillis);
+    return new Drop(
+        scope,
+        isByOperator,
+        droppedAtMillis,
+        origin,
+        newIsDeferred,
+        importedMerges,
+        formerStartMillis);
   }
 
   /** Returns this drop without what cluster version 8 adds. */
@@ -43,7 +55,14 @@ public record Drop(
   }
 
   Drop moveDrop(UnaryOperator<Scope> moveScope) {
-    return new Drop(moveScope.apply(scope), isByOperator, droppedAtMillis, origin, isDeferred, importedMerges, formerStartMillis);
+    return new Drop(
+        moveScope.apply(scope),
+        isByOperator,
+        droppedAtMillis,
+        origin,
+        isDeferred,
+        importedMerges,
+        formerStartMillis);
   }
 
   Drop joinDrop(Drop other) {

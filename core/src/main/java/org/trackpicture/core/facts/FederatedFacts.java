@@ -239,7 +239,10 @@ public final class FederatedFacts {
     return removeTimes(first).equals(removeTimes(second));
   }
 
-  /** Replaces each time of a source by 1 if it follows the drops, and keeps of those only the {@link ImportedMerges}. */
+  /**
+   * Replaces each time of a source by 1 if it follows the drops, and keeps of those only the {@link
+   * ImportedMerges}.
+   */
   private static TrackFacts removeTimes(TrackFacts facts) {
     List<SourceFacts> sources = new ArrayList<>();
     for (SourceFacts source : facts.sources()) {

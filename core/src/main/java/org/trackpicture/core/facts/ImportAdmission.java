@@ -73,7 +73,8 @@ final class ImportAdmission {
                                 || held.amendments().contains(amendments))
                     .toList())
             : held;
-    TrackFacts others = MergedFacts.selectScopes(base.withPosition(position), other -> !other.equals(scope));
+    TrackFacts others =
+        MergedFacts.selectScopes(base.withPosition(position), other -> !other.equals(scope));
     TrackFacts imported =
         stated == null || stated.sources().isEmpty()
             ? MergedFacts.selectScopes(joined, scope::equals)
@@ -82,7 +83,9 @@ final class ImportAdmission {
         others, others.joinFacts(imported.withPosition(null).withMerges(List.of())));
   }
 
-  /** Returns whether {@code stated} replaces a later position of its federate, which is done once. */
+  /**
+   * Returns whether {@code stated} replaces a later position of its federate, which is done once.
+   */
   private static boolean stepsBack(TrackFacts stated, TrackFacts held, Scope scope) {
     Position shown = held.position();
     Position position = stated.position();

@@ -72,13 +72,15 @@ public final class MergedFacts {
 
   /**
    * Returns whether an alias has left the track, or its id was reused, between {@code earlier} and
-   * {@code later}, here or at the origin of an import. Only then can the later version have an earlier observation time.
+   * {@code later}, here or at the origin of an import. Only then can the later version have an
+   * earlier observation time.
    */
   public static boolean canStepBack(TrackState earlier, TrackState later) {
     TrackFacts before = earlier.attributes().facts().explicitFacts();
     TrackFacts after = later.attributes().facts().explicitFacts();
     return IdReuse.getEndedAtMillis(after, "") > IdReuse.getEndedAtMillis(before, "")
-        || ImportedMerges.getSteppedBackAtMillis(after) > ImportedMerges.getSteppedBackAtMillis(before)
+        || ImportedMerges.getSteppedBackAtMillis(after)
+            > ImportedMerges.getSteppedBackAtMillis(before)
         || after.merges().stream().anyMatch(merge -> hasEndedSince(findCopy(before, merge), merge));
   }
 

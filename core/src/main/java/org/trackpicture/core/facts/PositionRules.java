@@ -133,7 +133,8 @@ final class PositionRules {
         && isOwnId
         && intervalMillis <= 0
         && report.source().equals(attributes.source())
-        && statedStartMillis - 1 > FederatedFacts.getStatedDropMillis(batch.getFacts(held), report.source())
+        && statedStartMillis - 1
+            > FederatedFacts.getStatedDropMillis(batch.getFacts(held), report.source())
         && ImportAdmission.canEndObject(report.source(), held, batch)) {
       return new Verdict(Outcome.STARTS_TRACK, position);
     }

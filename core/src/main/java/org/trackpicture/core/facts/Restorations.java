@@ -101,7 +101,8 @@ public final class Restorations {
     String aliasId = Scope.getAliasId(earlier.attributes().source());
     Scope scope = Scope.ofSource(earlier.attributes().source());
     return !MergedFacts.isMerged(before.joinFacts(after), aliasId)
-        || ImportedMerges.fromFacts(after, scope).steppedBackAtMillis() > ImportedMerges.fromFacts(before, scope).steppedBackAtMillis()
+        || ImportedMerges.fromFacts(after, scope).steppedBackAtMillis()
+            > ImportedMerges.fromFacts(before, scope).steppedBackAtMillis()
         || (MergeTree.hasAliases(before.merges())
             && IdReuse.getEndedAtMillis(after, "") > IdReuse.getEndedAtMillis(before, ""));
   }

@@ -15,7 +15,6 @@ import org.trackpicture.core.facts.ExportedEvents;
 import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.facts.FormerMarkings;
 import org.trackpicture.core.facts.InheritedMarks;
-import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.SourceFacts;
@@ -27,7 +26,6 @@ import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Markings;
 import org.trackpicture.core.track.Observation;
-import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
@@ -120,7 +118,9 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     return addPosition(state, ownFacts, statement.withValues(values), filter);
   }
 
-  /** Returns whether {@code aliasId} is an own id that passes the filter as {@code primary} does. */
+  /**
+   * Returns whether {@code aliasId} is an own id that passes the filter as {@code primary} does.
+   */
   boolean canNameAlias(String aliasId, TrackState primary) {
     TrackFilter filter = federate.filter();
     return filter != null

@@ -262,8 +262,8 @@ final class Exporter {
   }
 
   /**
-   * The end of a merge can return a track to an earlier position, which a gateway of release 0.4.0 would take for
-   * that of a gateway that lags, and ignore.
+   * The end of a merge can return a track to an earlier position, which a gateway of release 0.4.0
+   * would take for that of a gateway that lags, and ignore.
    */
   private static ExportedTrack keepTime(
       ExportedTrack track, TrackState state, @Nullable Sent sent) {

@@ -1,20 +1,20 @@
 package org.trackpicture.core.federation;
 
-import org.trackpicture.core.facts.ImportedMerges;
-import org.trackpicture.core.facts.Drop;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Collection;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Federate;
+import org.trackpicture.core.facts.Drop;
 import org.trackpicture.core.facts.FederatedFacts;
+import org.trackpicture.core.facts.ImportedMerges;
 import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.SourceFacts;

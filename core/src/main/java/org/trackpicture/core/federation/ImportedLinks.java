@@ -8,7 +8,6 @@ import org.trackpicture.core.facts.Amendments;
 import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.facts.ExportedEvents;
 import org.trackpicture.core.facts.ImportedMerges;
-import org.trackpicture.core.facts.ImportedMerges.Key;
 import org.trackpicture.core.facts.ImportedMerges.Merge;
 import org.trackpicture.core.facts.ImportedMerges.State;
 import org.trackpicture.core.facts.Scope;
@@ -28,7 +27,7 @@ record ImportedLinks(
     String source,
     Function<String, TrackFacts> findFacts,
     Function<String, ImportedMerges> findMerges,
-    Function<Key, Collection<String>> findHolderIds) {
+    Function<ImportedMerges.Key, Collection<String>> findHolderIds) {
 
   /** The import's {@code statement} with what it inherits, and its record. */
   record Inheritance(Statement statement, ImportedMerges merges) {}
@@ -41,9 +40,9 @@ record ImportedLinks(
     ImportedMerges merges = held;
     TrackFacts facts = statement.decisions();
     Decisions inherited = Decisions.NONE;
-    List<Key> linkedKeys = new ArrayList<>();
+    List<ImportedMerges.Key> linkedKeys = new ArrayList<>();
     for (MergeLink link : statement.links()) {
-      for (Key key : findKeys(trackId, link, statement.links(), held)) {
+      for (ImportedMerges.Key key : findKeys(trackId, link, statement.links(), held)) {
         Decisions decisions = Decisions.NONE;
         for (String otherId : findOtherIds(trackId, link, key)) {
           TrackFacts other = findFacts.apply(otherId);
@@ -69,7 +68,7 @@ record ImportedLinks(
   }
 
   /** An alias without a name is one that an earlier statement has named with that time. */
-  private static List<Key> findKeys(
+  private static List<ImportedMerges.Key> findKeys(
       String trackId, MergeLink link, List<MergeLink> links, ImportedMerges held) {
     if (!link.isAlias() || !link.trackId().isEmpty()) {
       return List.of(createKey(trackId, link));
@@ -81,12 +80,14 @@ record ImportedLinks(
         .toList();
   }
 
-  private static Key createKey(String trackId, MergeLink link) {
-    return Key.of(link.mergedAtMillis(), link.isAlias() ? link.trackId() : trackId);
+  private static ImportedMerges.Key createKey(String trackId, MergeLink link) {
+    return ImportedMerges.Key.of(link.mergedAtMillis(), link.isAlias() ? link.trackId() : trackId);
   }
 
-  /** The exporter names no id that it has stopped sharing, but the import of that id has the key. */
-  private List<String> findOtherIds(String trackId, MergeLink link, Key key) {
+  /**
+   * The exporter names no id that it has stopped sharing, but the import of that id has the key.
+   */
+  private List<String> findOtherIds(String trackId, MergeLink link, ImportedMerges.Key key) {
     return link.trackId().isEmpty()
         ? findHolderIds.apply(key).stream().filter(id -> !id.equals(trackId)).toList()
         : List.of(link.trackId());

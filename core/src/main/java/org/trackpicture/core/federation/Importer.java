@@ -1,9 +1,5 @@
 package org.trackpicture.core.federation;
 
-import org.trackpicture.core.federation.ImportedLinks.Inheritance;
-import org.trackpicture.core.facts.MergeState;
-import org.trackpicture.core.facts.ImportedMerges;
-import org.trackpicture.core.cluster.ClusterVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,16 +13,19 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.facts.FederatedFacts;
+import org.trackpicture.core.facts.ImportedMerges;
+import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.federation.ImportedLinks.Inheritance;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.ingress.Ingress;
-import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RefusalReason;
@@ -200,7 +199,10 @@ final class Importer {
                 .limit(MAX_LINK_COUNT)
                 .map(link -> link.convertId(this::convertId))
                 .toList();
-        setStatement(entry, ImportRules.convertStatement(track.statement(), source, detailFilter).withLinks(converted));
+        setStatement(
+            entry,
+            ImportRules.convertStatement(track.statement(), source, detailFilter)
+                .withLinks(converted));
       }
       entry.needsStepBack |= previous != null && track.precedes(previous);
       entry.position =
@@ -276,10 +278,7 @@ final class Importer {
         && nowMillis - entry.receivedAtMillis > SETTLING_MILLIS
         && (state.dropped()
             ? isHiddenPosition(entry, entry.position, state)
-            : isIgnoredPosition(entry.position, state)
-                || (hasLaterPosition(state, entry.position)
-                    && entry.statement.canHaveSteppedBack()
-                    && canStepBack(state)))) {
+            : hasOtherPosition(entry, entry.position, state))) {
       return true;
     }
     TrackFacts held = audit.findFacts(state);
@@ -291,7 +290,21 @@ final class Importer {
     Inheritance inheritance = inheritDecisions(entry, held);
     return !inheritance.statement().isHeldIn(held, source)
         || (storesMerges()
-            && !inheritance.merges().merges().equals(ImportedMerges.fromFacts(held, scope).merges()));
+            && !inheritance
+                .merges()
+                .merges()
+                .equals(ImportedMerges.fromFacts(held, scope).merges()));
+  }
+
+  /** A move can be lost in a forced recovery, or overtake the statement that ends a retraction. */
+  private boolean hasOtherPosition(Entry entry, Position position, TrackState state) {
+    return (hasLaterPosition(state, position)
+            && entry.statement.canHaveSteppedBack()
+            && canStepBack(state))
+        || isIgnoredPosition(position, state)
+        || (position.hasFix()
+            && state.attributes().source().equals(source)
+            && state.observation().time() < position.observation().time());
   }
 
   private boolean storesMerges() {
@@ -430,8 +443,10 @@ final class Importer {
       entry.needsStepBack |=
           (entry.isAudited && entry.statement.canHaveSteppedBack()) || hasAliasLeft(entry, held);
       // A new object can have been observed before the last position of the earlier one.
-      long droppedAtMillis = FederatedFacts.getStatedDropMillis(entry.statement.decisions(), source);
-      if (entry.needsStepBack && droppedAtMillis > FederatedFacts.getStatedDropMillis(held, source)) {
+      long droppedAtMillis =
+          FederatedFacts.getStatedDropMillis(entry.statement.decisions(), source);
+      if (entry.needsStepBack
+          && droppedAtMillis > FederatedFacts.getStatedDropMillis(held, source)) {
         heldMillis = Math.min(heldMillis, droppedAtMillis);
       }
     }

@@ -46,7 +46,12 @@ record Statement(
   static final Statement RETRACTION =
       new Statement(false, false, false, Description.NONE, TrackFacts.NONE);
 
-  Statement(boolean isSupported, boolean isReported, boolean isWithdrawn, Description values, TrackFacts decisions) {
+  Statement(
+      boolean isSupported,
+      boolean isReported,
+      boolean isWithdrawn,
+      Description values,
+      TrackFacts decisions) {
     this(isSupported, isReported, isWithdrawn, values, decisions, List.of());
   }
 

@@ -1,11 +1,11 @@
 package org.trackpicture.core.track;
 
-import org.trackpicture.core.facts.ImportedMerges;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.Claim;
 import org.trackpicture.core.facts.Event;
+import org.trackpicture.core.facts.ImportedMerges;
 import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.Scope;

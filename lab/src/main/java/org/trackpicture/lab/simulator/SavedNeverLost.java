@@ -51,7 +51,8 @@ final class SavedNeverLost implements Invariant {
     if (track.dropped()
         && track.version()
             == Generations.moveToGeneration(0, Generations.getGeneration(track.version()))) return;
-    if (!track.attributes().getMerges().isEmpty() || track.attributes().getSteppedBackAtMillis() != 0)
+    if (!track.attributes().getMerges().isEmpty()
+        || track.attributes().getSteppedBackAtMillis() != 0)
       membersByVersion.computeIfAbsent(
           new VersionKey(track.id(), track.version()), key -> TrackMembers.fromVersion(track));
     addEntry(

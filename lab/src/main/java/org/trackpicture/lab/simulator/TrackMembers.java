@@ -17,7 +17,11 @@ import org.trackpicture.core.track.TrackState;
  * @param positionId the id whose position the version shows, which can be a former alias
  * @param steppedBackAtMillis of an import, which {@link ImportsStepBackWithOrigin} checks
  */
-record TrackMembers(Map<String, Set<Link>> pathsById, Set<Link> links, String positionId, long steppedBackAtMillis) {
+record TrackMembers(
+    Map<String, Set<Link>> pathsById,
+    Set<Link> links,
+    String positionId,
+    long steppedBackAtMillis) {
   static final TrackMembers UNMERGED = new TrackMembers(Map.of("", Set.of()), Set.of(), "", 0);
 
   record Link(String aliasId, long startedAtMillis, boolean isActive) {}
@@ -39,7 +43,8 @@ record TrackMembers(Map<String, Set<Link>> pathsById, Set<Link> links, String po
         path.add(link);
       }
     }
-    return new TrackMembers(pathsById, links, Scope.getAliasId(track.attributes().source()), steppedBackAtMillis);
+    return new TrackMembers(
+        pathsById, links, Scope.getAliasId(track.attributes().source()), steppedBackAtMillis);
   }
 
   /** Returns whether {@code trackId} has belonged to the track until the {@code later} version. */

@@ -1,6 +1,5 @@
 package org.trackpicture.lab.simulator;
 
-import org.trackpicture.core.track.Observation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,12 +9,18 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.facts.Claim;
+import org.trackpicture.core.facts.Drop;
+import org.trackpicture.core.facts.SourceFacts;
+import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
@@ -435,6 +440,31 @@ class FederatedImportTest extends FederatedClusters {
       assertThat(getPicture(bravo).get("alpha:p").observation()).isEqualTo(own);
       assertThat(getAttributes(bravo, "alpha:q").getImportedPrimaryId()).isEmpty();
     }
+  }
+
+  @Test
+  void moveThatHasOvertakenTheEndOfARetractionIsRepeated() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "p", 0, FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:p"));
+    TrackFacts held = TrackFacts.deriveFacts(getPicture(bravo).get("alpha:p"), bravo.settings);
+    SourceFacts source = held.sources().get(0);
+    long retractedAtMillis = scheduler.getTrueWallMillis() + 2_000;
+    Drop retraction = new Drop(source.scope(), false, retractedAtMillis, Origin.NONE);
+    saveRequest(bravo, new Request.Facts("alpha:p", TrackFacts.NONE.joinDrop(retraction)));
+    submitPosition("p", 0.01, Quality.NONE);
+    List<Claim> claims =
+        source.claims().stream()
+            .map(claim -> Claim.createClaim(claim.field(), claim.value(), retractedAtMillis + 1))
+            .toList();
+    SourceFacts restated =
+        new SourceFacts(source.scope(), source.source(), source.lastReportAtMillis(), claims);
+
+    saveRequest(bravo, new Request.Facts("alpha:p", held.withSources(List.of(restated))));
+
+    waitUntil(() -> isShown(bravo, "alpha:p"));
+    assertThat(getLatitude(bravo, "alpha:p")).isZero();
+    waitUntil(() -> getLatitude(bravo, "alpha:p") == 0.01);
   }
 
   @Test

@@ -241,7 +241,8 @@ class FederatedReuseTest extends FederatedClusters {
 
     saveRequest(
         alpha,
-        new Request.Report("p", first.observation(), "sensor", FRIEND, Quality.NONE.withNewTrack()));
+        new Request.Report(
+            "p", first.observation(), "sensor", FRIEND, Quality.NONE.withNewTrack()));
     endOutage();
 
     assertThat(getPicture(bravo).get("alpha:p").observation()).isEqualTo(first.observation());

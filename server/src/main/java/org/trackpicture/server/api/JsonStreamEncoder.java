@@ -2,7 +2,6 @@ package org.trackpicture.server.api;
 
 import static org.trackpicture.server.fanout.OutputBuffer.encodeText;
 
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.EncodingContext;

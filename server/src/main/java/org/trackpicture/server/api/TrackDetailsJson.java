@@ -107,7 +107,10 @@ final class TrackDetailsJson {
     writeUnsharingFederate(attributes, output);
   }
 
-  /** Returns the track into which this cluster or the track's origin has merged it, or an empty text. */
+  /**
+   * Returns the track into which this cluster or the track's origin has merged it, or an empty
+   * text.
+   */
   static String getPrimaryId(Attributes attributes) {
     return attributes.view().isLive() || findUnsharingFederate(attributes).isEmpty()
         ? Objects.requireNonNullElse(attributes.findPrimaryId(), "")

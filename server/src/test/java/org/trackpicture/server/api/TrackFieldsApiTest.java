@@ -1,6 +1,5 @@
 package org.trackpicture.server.api;
 
-import org.trackpicture.core.facts.ImportedMerges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
 
@@ -18,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.facts.Amendments;
 import org.trackpicture.core.facts.Drop;
+import org.trackpicture.core.facts.ImportedMerges;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.facts.TrackVersions;
@@ -161,7 +161,8 @@ class TrackFieldsApiTest extends ApiFixture {
     TrackState track = FakePost.joinRequests(null, createReport("federate:alpha", HOSTILE, 0));
     publishVersion(track, 1);
     TrackFacts facts = ImportedMerges.NONE.withSteppedBackAt(7).addTo(TrackFacts.NONE, scope);
-    TrackFacts retraction = TrackFacts.NONE.joinDrop(new Drop(scope, false, NOW_MILLIS + 900, Origin.NONE));
+    TrackFacts retraction =
+        TrackFacts.NONE.joinDrop(new Drop(scope, false, NOW_MILLIS + 900, Origin.NONE));
     retraction = ImportedMerges.NONE.withPrimaryId("alpha:p").addTo(retraction, scope);
     try (MessageStream stream = openStream("")) {
       stream.readMessage();
@@ -170,7 +171,8 @@ class TrackFieldsApiTest extends ApiFixture {
       publishVersion(FakePost.joinRequests(track, new Request.Facts("a", facts)), 2);
       assertThat(stream.readMessage().toString()).contains("\"stepped_back_at\":7");
       publishVersion(FakePost.joinRequests(track, new Request.Facts("a", retraction)), 3);
-      assertThat(stream.readMessage().toString()).contains("\"merged_into\":\"alpha:p\",\"unshared_by\":\"alpha\"");
+      assertThat(stream.readMessage().toString())
+          .contains("\"merged_into\":\"alpha:p\",\"unshared_by\":\"alpha\"");
     }
   }
 
