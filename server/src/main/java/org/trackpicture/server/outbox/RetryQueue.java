@@ -59,6 +59,7 @@ public final class RetryQueue implements AutoCloseable {
   private final Predicate<String> isRevoked;
   private final RetryTable table;
   private final WaitingEntries waitingEntries;
+  private final OpenAttempts openAttempts = new OpenAttempts();
   private final AtomicLong sequenceNumber = new AtomicLong();
   private final AtomicBoolean isWriteRequested = new AtomicBoolean();
   private final SnapshotFile urgentFile;
@@ -255,6 +256,7 @@ public final class RetryQueue implements AutoCloseable {
 
   @Override
   public void close() {
+    openAttempts.forEachRequest(table::addRequest);
     urgentFile.close();
     otherFile.close();
   }
@@ -334,9 +336,11 @@ public final class RetryQueue implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void startAttempt(String clientId, List<PendingRequest> requests, Executor executor) {
+    openAttempts.addBatch(requests);
     submitBatch(clientId, requests)
         .thenAcceptAsync(
             results -> {
+              openAttempts.removeBatch(requests);
               for (int index = 0; index < requests.size(); index++) {
                 PendingRequest pending = requests.get(index);
                 Result result = results.get(index);
@@ -386,11 +390,26 @@ public final class RetryQueue implements AutoCloseable {
         && table.containsReportBefore(pending);
   }
 
+  /** An attempt that an outage has met gets its results only after 4.5 s. */
+  private long pollOtherChangeCount() {
+    PostStatus status = post.getStatus();
+    if (status.state() != PostStatus.State.CONNECTED) {
+      openAttempts.forEachRequest(
+          pending -> {
+            String trackId = pending.request.trackId();
+            if (!mayReachOwner(status, trackId) || contacts.findContact(trackId) != null) {
+              table.addRequest(pending);
+            }
+          });
+    }
+    return table.getChangeCount(false);
+  }
+
   private SnapshotFile openFile(Path path, long minIntervalMillis, boolean isUrgent) {
     return new SnapshotFile(
         path,
         minIntervalMillis,
-        () -> table.getChangeCount(isUrgent),
+        () -> isUrgent ? table.getChangeCount(true) : pollOtherChangeCount(),
         consumer ->
             table.copyRequests(
                 isUrgent, pending -> consumer.accept(ByteWriter.encode(pending::writeTo))));

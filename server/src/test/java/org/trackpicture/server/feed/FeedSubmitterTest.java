@@ -426,6 +426,27 @@ class FeedSubmitterTest {
     assertThat(retryRequests()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartLosesNoReportThatAwaitsItsFirstResult(boolean isCrash) throws Exception {
+    Path restarted = Files.createDirectory(directory.resolve("restarted"));
+    Path file = directory.resolve("retries");
+    Request report = createPosition("radar", -1, null);
+    post.resultGate = new CompletableFuture<>();
+    submitRequest(report);
+    if (isCrash) {
+      refuseRequests();
+      FakePost.waitUntil(() -> SnapshotFile.readRecords(file, reader -> 1).size() == 1);
+    }
+    retries.close();
+    Files.copy(file, restarted.resolve("retries"));
+    post.resultGate = CompletableFuture.completedFuture(true);
+    directory = restarted;
+    openQueue();
+
+    assertThat(retryRequests()).containsExactly(report);
+  }
+
   @Test
   void receiptByAWrongClockIsCorrected() {
     post.state = PostStatus.State.RECOVERING;
