@@ -1,5 +1,7 @@
 package org.trackpicture.server.outbox;
 
+import java.util.stream.Stream;
+import java.util.Collection;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,6 +60,10 @@ public final class Outbox implements AutoCloseable {
   private static final int TASK_QUEUE_CAPACITY = 4_096;
 
   private final OutboxFile file;
+
+  /** An owner recognizes the repetition of a saved entry, but only this post that of these. */
+  private final OutboxFile cancelledFile;
+
   private final ClusterSettings settings;
   private final PostHandle post;
   private final LocalContacts contacts;
@@ -82,6 +88,7 @@ public final class Outbox implements AutoCloseable {
   // Only the outbox's thread uses these.
   private final Map<Long, OutboxEntry> finishedEntriesByOperationId = new LruMap<>(MAX_ENTRY_COUNT);
   private final Map<String, TrackEntries> entriesById = new HashMap<>();
+  private Set<Long> storedCancelledIds = Set.of();
   private Set<String> sentIds = Set.of();
   private boolean isFileOutdated;
   private CompletableFuture<?> attempt = CompletableFuture.completedFuture(true);
@@ -101,7 +108,9 @@ public final class Outbox implements AutoCloseable {
     this.retries = retries;
     this.accessControl = accessControl;
     file = new OutboxFile(path);
+    cancelledFile = new OutboxFile(path.resolveSibling(path.getFileName() + ".cancelled"));
     file.readEntries().forEach(this::publishEntries);
+    restoreCancelledEntries();
     entriesById.values().forEach(track -> showEntries(track.getPendingEntries()));
     publishWaitingEntries();
     timer = new PeriodicTask("outbox-timer", ATTEMPT_INTERVAL_MILLIS, this::submitEntries);
@@ -198,6 +207,19 @@ public final class Outbox implements AutoCloseable {
       executor.awaitTermination(2, TimeUnit.SECONDS);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** An entry that is still listed has had a cancellation that failed. */
+  private void restoreCancelledEntries() throws IOException {
+    List<OutboxEntry> entries =
+        cancelledFile.readEntries().stream().flatMap(track -> track.entries().stream()).toList();
+    storedCancelledIds = entries.stream().map(OutboxEntry::operationId).collect(Collectors.toSet());
+    for (OutboxEntry entry : entries) {
+      TrackEntries held = entriesById.get(entry.trackId());
+      if (held == null || !held.containsOperation(entry.operationId())) {
+        finishedEntriesByOperationId.put(entry.operationId(), entry);
+      }
     }
   }
 
@@ -398,6 +420,7 @@ public final class Outbox implements AutoCloseable {
 
   private void writeFile(Map<String, TrackEntries> newEntriesById) {
     try {
+      writeCancelledEntries(newEntriesById.values());
       file.writeEntries(
           newEntriesById.values().stream()
               .map(track -> track.mapEntries(this::markIfSent).findListedEntries())
@@ -406,6 +429,20 @@ public final class Outbox implements AutoCloseable {
       isFileOutdated = false;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void writeCancelledEntries(Collection<TrackEntries> tracks) throws IOException {
+    List<OutboxEntry> entries =
+        Stream.concat(
+                finishedEntriesByOperationId.values().stream(),
+                tracks.stream().flatMap(track -> track.entries().stream()))
+            .filter(entry -> entry.status() == Status.CANCELLED)
+            .toList();
+    Set<Long> operationIds = entries.stream().map(OutboxEntry::operationId).collect(Collectors.toSet());
+    if (!operationIds.equals(storedCancelledIds)) {
+      cancelledFile.writeEntries(entries.stream().map(entry -> new TrackEntries(List.of(entry))).toList());
+      storedCancelledIds = operationIds;
     }
   }
 

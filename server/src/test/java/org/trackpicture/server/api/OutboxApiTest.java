@@ -163,6 +163,20 @@ class OutboxApiTest extends ApiFixture {
   }
 
   @Test
+  void cancelledEntryStaysCancelledAcrossRestarts() throws Exception {
+    sendRequest("PUT", PATH, BODY, "Idempotency-Key", "a");
+    sendRequest("DELETE", PATH, "");
+    restartServer();
+    sendRequest("PUT", PATH + "-2", BODY, "Idempotency-Key", "b");
+    sendRequest("DELETE", PATH + "-2", "");
+    restartServer();
+
+    assertThat(getStatusName(sendRequest("PUT", PATH, BODY, "Idempotency-Key", "a")))
+        .isEqualTo("cancelled");
+    assertThat(outbox.getEntries()).isEmpty();
+  }
+
+  @Test
   void cancellationEndsTheEntrysAlertButNotASensorsContact() throws Exception {
     addEntry("{\"lat\":54,\"lon\":18,\"cot_type\":\"b-a-o-tbl\"}", -9_000);
     assertThat(listContactIds()).hasSize(1);
@@ -543,7 +557,9 @@ class OutboxApiTest extends ApiFixture {
   void repetitionOfACancelledEntryAtAnotherPostIsCancelled() throws Exception {
     sendRequest("PUT", PATH, BODY, "Idempotency-Key", "a");
     sendRequest("DELETE", PATH, "");
-    // Like another post, a new outbox knows nothing of the cancellation.
+    // Another post has no file with the cancellation.
+    outbox.close();
+    Files.delete(directory.resolve(Outbox.FILE_NAME + ".cancelled"));
     restartServer();
 
     assertThat(getStatusName(sendRequest("PUT", PATH, BODY, "Idempotency-Key", "a")))
