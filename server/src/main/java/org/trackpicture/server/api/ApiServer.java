@@ -129,7 +129,7 @@ public final class ApiServer implements AutoCloseable {
                 clusterSettings.precision(),
                 post,
                 retries,
-                fanOut.getMarkedTracks(),
+                fanOut,
                 metrics,
                 accessControl.getAuditLog(),
                 limits,

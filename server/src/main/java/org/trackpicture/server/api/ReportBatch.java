@@ -13,7 +13,7 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
-import org.trackpicture.server.fanout.MarkedTracks;
+import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.metrics.PostMetrics;
 import org.trackpicture.server.report.JsonReportReader;
@@ -40,14 +40,14 @@ final class ReportBatch {
   ReportBatch(
       ReportReader reader,
       Precision precision,
-      MarkedTracks markedTracks,
+      FanOut fanOut,
       Exchange exchange,
       RequestTimer timer)
       throws IOException {
     timer.checkParseTimeout();
     long bodyByteCount = exchange.getBody().writerIndex();
     String source = exchange.getCredential().id();
-    endings = new SignalEndings(markedTracks, source);
+    endings = new SignalEndings(fanOut, source);
 
     // A request that cannot fit is refused before the cost of parsing it.
     exchange

@@ -32,7 +32,7 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
-import org.trackpicture.server.fanout.MarkedTracks;
+import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.ShownAmendment;
 import org.trackpicture.server.metrics.PostMetrics;
@@ -70,7 +70,7 @@ final class ReportEndpoint {
   private final Precision precision;
   private final PostHandle post;
   private final RetryQueue retries;
-  private final MarkedTracks markedTracks;
+  private final FanOut fanOut;
   private final PostMetrics metrics;
   private final AuditLog auditLog;
   private final ServerLimits limits;
@@ -81,7 +81,7 @@ final class ReportEndpoint {
       Precision precision,
       PostHandle post,
       RetryQueue retries,
-      MarkedTracks markedTracks,
+      FanOut fanOut,
       PostMetrics metrics,
       AuditLog auditLog,
       ServerLimits limits,
@@ -89,7 +89,7 @@ final class ReportEndpoint {
     this.precision = precision;
     this.post = post;
     this.retries = retries;
-    this.markedTracks = markedTracks;
+    this.fanOut = fanOut;
     this.metrics = metrics;
     this.auditLog = auditLog;
     this.limits = limits;
@@ -251,7 +251,7 @@ final class ReportEndpoint {
   private void submitReports(Exchange exchange, RequestTimer timer) throws IOException {
     long startNanos = System.nanoTime();
     ReportBatch batch =
-        new ReportBatch(createReader(exchange), precision, markedTracks, exchange, timer);
+        new ReportBatch(createReader(exchange), precision, fanOut, exchange, timer);
     exchange.getBody().capacity(0);
     if (!batch.getIgnoredNames().isEmpty()) {
       exchange

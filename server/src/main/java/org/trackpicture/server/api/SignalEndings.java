@@ -1,5 +1,8 @@
 package org.trackpicture.server.api;
 
+import org.trackpicture.core.track.TrackState;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
-import org.trackpicture.server.fanout.MarkedTracks;
+import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.report.Distress;
 import org.trackpicture.server.report.LiveSignal;
 import org.trackpicture.server.report.SensorReport;
@@ -25,16 +28,19 @@ final class SignalEndings {
       boolean hasSquawk,
       boolean hasState) {}
 
-  private final MarkedTracks markedTracks;
+  private final FanOut fanOut;
   private final String source;
 
   /** What the picture showed before the request, for each track of {@link #statements}. */
   private final Map<String, @Nullable LiveSignal> shownSignalsByTrack = new HashMap<>();
 
+  /** The tracks without a saved signal. The end of a refused one must end no other source's. */
+  private final Set<String> unsavedIds = new HashSet<>();
+
   private final List<Statement> statements = new ArrayList<>();
 
-  SignalEndings(MarkedTracks markedTracks, String source) {
-    this.markedTracks = markedTracks;
+  SignalEndings(FanOut fanOut, String source) {
+    this.fanOut = fanOut;
     this.source = source;
   }
 
@@ -49,7 +55,7 @@ final class SignalEndings {
     }
     String trackId = report.trackId();
     if (!shownSignalsByTrack.containsKey(trackId)) {
-      LiveSignal shown = LiveSignal.findSignal(markedTracks.getAttributes(trackId), source);
+      LiveSignal shown = findShownSignal(trackId);
       if (shown == null && stated == null) {
         return;
       }
@@ -57,6 +63,16 @@ final class SignalEndings {
     }
     statements.add(
         new Statement(index, trackId, report.observedAtMillis(), stated, hasSquawk, hasState));
+  }
+
+  private @Nullable LiveSignal findShownSignal(String trackId) {
+    LiveSignal saved = LiveSignal.findSignal(fanOut.getMarkedTracks().getAttributes(trackId), source);
+    TrackState contact = saved == null ? fanOut.getLocalContacts().findAlertedTrack(trackId) : null;
+    if (contact == null) {
+      return saved;
+    }
+    unsavedIds.add(trackId);
+    return LiveSignal.findSignal(contact.attributes(), source);
   }
 
   boolean hasSignals() {
@@ -79,6 +95,7 @@ final class SignalEndings {
         continue;
       }
       if (statement.distress() != null) {
+        unsavedIds.remove(trackId);
         signalsByTrack.put(trackId, new LiveSignal(statement.distress(), timeMillis));
       } else if (signal != null
           && (signal.distress().isSquawk() ? statement.hasSquawk() : statement.hasState())) {
@@ -86,7 +103,7 @@ final class SignalEndings {
         cancellationsByIndex.put(
             statement.index(),
             Request.Withdrawal.createCancellation(
-                trackId, source, timeMillis, AlertKind.EMERGENCY));
+                trackId, source, timeMillis, unsavedIds.contains(trackId) ? null : AlertKind.EMERGENCY));
       }
     }
     return cancellationsByIndex;

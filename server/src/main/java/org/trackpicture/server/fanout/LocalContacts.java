@@ -1,5 +1,6 @@
 package org.trackpicture.server.fanout;
 
+import org.trackpicture.core.track.Receipt;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -240,6 +241,13 @@ public final class LocalContacts {
     return contactsById.isEmpty() ? null : contactsById.get(trackId);
   }
 
+  /** Returns the id's contact, or else its saved track, if that shows an alert. */
+  public @Nullable TrackState findAlertedTrack(String trackId) {
+    LocalContact contact = findContact(trackId);
+    TrackState track = contact != null ? contact.state() : markedTracks.findTrack(trackId);
+    return track != null && track.attributes().isAlert() ? track : null;
+  }
+
   /** Returns the number of contacts whose id the picture lacks. */
   public long getUnknownCount() {
     return Math.max(0, contactsById.size() - knownCount.get());
@@ -419,7 +427,7 @@ public final class LocalContacts {
       // The drop of a saved track has an effect only once it is saved.
       return null;
     }
-    Request request = AliasRequests.moveRequest(stated, view.trackId());
+    Request request = AliasRequests.moveRequest(preserveAlerts(stated), view.trackId());
     TrackFacts shownFacts = view.joinSavedFacts(context);
     TrackState shown =
         view.members().isEmpty()
@@ -441,6 +449,15 @@ public final class LocalContacts {
             trackId.equals(view.trackId()) ? admitted : createAliasFacts(stated, admitted),
             context);
     return changed.factsBySenderId().equals(held.factsBySenderId()) ? null : changed;
+  }
+
+  /** Nobody retries a client's unsaved reuse of an id, so like a feed's it ends no alert. */
+  private static Request preserveAlerts(Request request) {
+    return request instanceof Request.Report report
+            && report.quality().startsTrack()
+            && !report.receipt().isFromFeed()
+        ? report.withReceipt(new Receipt(Receipt.Channel.FEED, report.receipt().timeMillis()))
+        : request;
   }
 
   /** Returns what {@code stated} says under its own id, with the position that was admitted. */

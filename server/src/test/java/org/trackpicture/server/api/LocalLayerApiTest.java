@@ -1,5 +1,6 @@
 package org.trackpicture.server.api;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
 
@@ -216,6 +217,29 @@ class LocalLayerApiTest extends ApiFixture {
     assertThat(getContact().isMissingNode()).as("implausible, early and late reports").isTrue();
     submitReports(formatReport("a", 4_000, 40) + formatReport("a", 3_000, 40));
     assertThat(getContact().get("lon").asInt()).as("a confirmed relocation").isEqualTo(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedReuseOfAnIdEndsNoAlert(boolean isSaved) throws Exception {
+    post.refusalReason = isSaved ? null : RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("a", 8_000, 1, ALERT));
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("a", 1_000, 3, "\"new_track\":true"));
+
+    assertThat(getContact().toString()).contains("\"lon\":3", "\"alert\":true");
+  }
+
+  @Test
+  void savedOrdinarySquawkEndsTheRefusedSignalOfItsSourceAlone() throws Exception {
+    String record = "{\"icao24\":\"4b1908\",\"time\":%d,\"lat\":54,\"lon\":18,\"squawk\":\"%s\"}\n";
+    submitReports(record.formatted(NOW_MILLIS / 1000 - 5, "7700"));
+    assertThat(getContact().get("alert").asBoolean()).isTrue();
+    reconnectPost();
+    submitReports(record.formatted(NOW_MILLIS / 1000, "1200"));
+
+    assertThat(getContact().path("alert").asBoolean()).isFalse();
+    assertThat(((Request.Withdrawal) post.requests.get(post.requests.size() - 1)).alertKind()).isNull();
   }
 
   @Test
