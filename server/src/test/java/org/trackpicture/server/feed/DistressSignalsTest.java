@@ -185,6 +185,15 @@ class DistressSignalsTest {
   }
 
   @Test
+  void beaconStatusDoesNotLetAnOrdinaryStatusEndAMayday() {
+    ais.decodeAt(0, AisSentences.createSentences(AisSentences.encodeSafetyText(BEACON, "MAYDAY")));
+    sendStatus(10, 14);
+    sendStatus(20, 0);
+
+    assertThat(getCancellations(ais)).isEmpty();
+  }
+
+  @Test
   void textWithALocationDoesNotEndASignal() {
     sendStatus(0, 14);
     ais.decodeAt(
