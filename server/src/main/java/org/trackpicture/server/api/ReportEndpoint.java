@@ -250,8 +250,7 @@ final class ReportEndpoint {
 
   private void submitReports(Exchange exchange, RequestTimer timer) throws IOException {
     long startNanos = System.nanoTime();
-    ReportBatch batch =
-        new ReportBatch(createReader(exchange), precision, fanOut, exchange, timer);
+    ReportBatch batch = new ReportBatch(createReader(exchange), precision, fanOut, exchange, timer);
     exchange.getBody().capacity(0);
     if (!batch.getIgnoredNames().isEmpty()) {
       exchange

@@ -1,17 +1,17 @@
 package org.trackpicture.server.api;
 
-import org.trackpicture.core.track.TrackState;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.report.Distress;
 import org.trackpicture.server.report.LiveSignal;
@@ -66,7 +66,8 @@ final class SignalEndings {
   }
 
   private @Nullable LiveSignal findShownSignal(String trackId) {
-    LiveSignal saved = LiveSignal.findSignal(fanOut.getMarkedTracks().getAttributes(trackId), source);
+    LiveSignal saved =
+        LiveSignal.findSignal(fanOut.getMarkedTracks().getAttributes(trackId), source);
     TrackState contact = saved == null ? fanOut.getLocalContacts().findAlertedTrack(trackId) : null;
     if (contact == null) {
       return saved;
@@ -103,7 +104,10 @@ final class SignalEndings {
         cancellationsByIndex.put(
             statement.index(),
             Request.Withdrawal.createCancellation(
-                trackId, source, timeMillis, unsavedIds.contains(trackId) ? null : AlertKind.EMERGENCY));
+                trackId,
+                source,
+                timeMillis,
+                unsavedIds.contains(trackId) ? null : AlertKind.EMERGENCY));
       }
     }
     return cancellationsByIndex;

@@ -33,7 +33,8 @@ public record EncodingContext(
   public boolean canStillBeShown(TrackState tombstone) {
     return hadAlert(tombstone)
         ? !settings.isPastRetention(tombstone, nowMillis)
-        : !settings.isExpired(tombstone, nowMillis);
+        : !settings.isExpired(tombstone, nowMillis)
+            || tombstone.attributes().earlierExpiryMillis() >= nowMillis;
   }
 
   static boolean hadAlert(TrackState track) {

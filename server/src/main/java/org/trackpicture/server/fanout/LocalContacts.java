@@ -1,6 +1,5 @@
 package org.trackpicture.server.fanout;
 
-import org.trackpicture.core.track.Receipt;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,6 +25,7 @@ import org.trackpicture.core.facts.TrackVersions;
 import org.trackpicture.core.merge.AliasRequests;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.post.UnsavedFactsExchange;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;

@@ -2,9 +2,8 @@ package org.trackpicture.server.fanout;
 
 import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
-import java.util.Iterator;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -47,7 +46,7 @@ public final class Subscription {
   private final DirtySet dirtySet = new DirtySet();
   private final OutputBuffer liveOutput = new OutputBuffer();
   private final AtomicInteger unsentByteCount = new AtomicInteger();
-  private final Set<String> resendIds = ConcurrentHashMap.newKeySet();
+  private final Queue<String> resendIds = new ConcurrentLinkedQueue<>();
   private volatile SubscriptionRequest latestRequest;
   private volatile boolean cancelled;
   private volatile boolean waitingForSink;
@@ -96,9 +95,8 @@ public final class Subscription {
   }
 
   void applyResends() {
-    for (Iterator<String> iterator = resendIds.iterator(); iterator.hasNext(); ) {
-      int slot = picture.findSlotById(iterator.next());
-      iterator.remove();
+    for (String trackId = resendIds.poll(); trackId != null; trackId = resendIds.poll()) {
+      int slot = picture.findSlotById(trackId);
       if (slot >= 0) {
         dirtySet.add(slot, 0);
       }
@@ -331,6 +329,8 @@ public final class Subscription {
   void sendStatus(EncodingContext context, OutputBuffer output) {
     if (syncedOnce && !exceedsLimit(LIVE_LIMIT_BYTES)) {
       encoder.encodeStatus(dirtySet.getSize(), context, output);
+      // After an outage, every subscriber's encoder can ask for every track at once.
+      applyResends();
       flushOutput(output);
     }
   }

@@ -39,13 +39,22 @@ final class CotDecoder extends FeedDecoder {
 
   private static final int MAX_TRACK_COUNT = 100_000;
 
+  /** The picture has an alert or its end within this time, in which its copies also arrive. */
+  private static final long SETTLING_MILLIS = 5_000;
+
+  /** The kinds that a sender has raised, and the receipt of its last alert or cancellation. */
+  private static final class RaisedAlerts {
+    final Set<AlertKind> kinds = EnumSet.noneOf(AlertKind.class);
+    long receivedAtMillis;
+  }
+
   private record SenderTrack(String source, String trackId) {}
 
   record StoredState(List<String> exerciseIds) {}
 
   private final String flowTagName;
   private final Set<String> exerciseIds = Collections.newSetFromMap(new LruMap<>(MAX_TRACK_COUNT));
-  private final Map<SenderTrack, Set<AlertKind>> raisedKinds = new LruMap<>(MAX_TRACK_COUNT);
+  private final Map<SenderTrack, RaisedAlerts> raisedAlerts = new LruMap<>(MAX_TRACK_COUNT);
 
   CotDecoder(String clusterId) {
     flowTagName = getFlowTagName(clusterId);
@@ -130,7 +139,7 @@ final class CotDecoder extends FeedDecoder {
     } else if (type.startsWith("a-")) {
       decodeObject(event, type, receivedAtMillis, sink);
     } else if (type.equals(CANCELLATION_TYPE) || AlertKind.fromCotType(type) != null) {
-      decodeAlert(event, type, source, sink);
+      decodeAlert(event, type, source, receivedAtMillis, sink);
     } else if (type.equals("t-x-c-t")) {
       sink.onPing();
     } else if (type.equals(DELETE_TYPE) && event.findAttribute(CotEvent.LINK, "uid") != null) {
@@ -200,10 +209,11 @@ final class CotDecoder extends FeedDecoder {
   }
 
   /** An alert is reported even without a fix, since it still names who needs help. */
-  private void decodeAlert(CotEvent event, String type, String source, FeedSink sink) {
+  private void decodeAlert(
+      CotEvent event, String type, String source, long receivedAtMillis, FeedSink sink) {
     if (type.equals(CANCELLATION_TYPE)
         || Boolean.parseBoolean(event.findAttribute(CotEvent.EMERGENCY, "cancel"))) {
-      reportCancellation(event, type, source, sink);
+      reportCancellation(event, type, source, receivedAtMillis, sink);
       return;
     }
     // The echo of an alert has the time of the latest position, so it would be a new alert.
@@ -214,10 +224,11 @@ final class CotDecoder extends FeedDecoder {
     CotAlertDetail detail = event.readAlertDetail();
     SensorReport alert =
         new CotReportParser(event, sink.getOptionalValues()).parseAlert(type, detail.xml());
-    raisedKinds
-        .computeIfAbsent(
-            new SenderTrack(source, alert.trackId()), unused -> EnumSet.noneOf(AlertKind.class))
-        .add(AlertKind.fromCotType(type));
+    RaisedAlerts raised =
+        raisedAlerts.computeIfAbsent(
+            new SenderTrack(source, alert.trackId()), unused -> new RaisedAlerts());
+    raised.kinds.add(AlertKind.fromCotType(type));
+    raised.receivedAtMillis = receivedAtMillis;
     sink.onReport(resolveExercise(alert), true);
     if (!detail.isComplete()) {
       sink.onEvent("detail_truncated");
@@ -239,7 +250,8 @@ final class CotDecoder extends FeedDecoder {
   }
 
   /** ATAK ends an emergency and a geofence breach with one type, but no request for evacuation. */
-  private void reportCancellation(CotEvent event, String type, String source, FeedSink sink) {
+  private void reportCancellation(
+      CotEvent event, String type, String source, long receivedAtMillis, FeedSink sink) {
     if (isOwnControlEvent(event)) {
       sink.onEvent("repeated");
       return;
@@ -248,7 +260,7 @@ final class CotDecoder extends FeedDecoder {
     long timeMillis = event.parseTime("time");
     // A device can also have such a uid itself, so the cancellation still applies to the whole uid.
     boolean isFurtherAlert =
-        !raisedKinds.containsKey(new SenderTrack(source, uid))
+        !raisedAlerts.containsKey(new SenderTrack(source, uid))
             && cancelFurtherAlert(uid, timeMillis, sink);
     if (isFurtherAlert
         && uid.getBytes(StandardCharsets.UTF_8).length > ReportFields.MAX_TRACK_ID_BYTES) {
@@ -256,7 +268,8 @@ final class CotDecoder extends FeedDecoder {
     }
     String trackId = ReportFields.checkTrackId(uid);
     AlertKind namedKind = AlertKind.fromCotType(type);
-    Set<AlertKind> kinds = raisedKinds.getOrDefault(new SenderTrack(source, trackId), Set.of());
+    Set<AlertKind> kinds =
+        findRaisedKinds(new SenderTrack(source, trackId), receivedAtMillis, sink);
     if (namedKind == null && kinds.size() > 1 && kinds.contains(AlertKind.EVACUATION)) {
       kinds.stream()
           .filter(kind -> kind != AlertKind.EVACUATION)
@@ -267,9 +280,23 @@ final class CotDecoder extends FeedDecoder {
     } else if (kinds.isEmpty() && !isFurtherAlert) {
       cancelShownAlert(trackId, timeMillis, sink);
     } else {
-      // This ends the alerts of its source, and marks a track without any stale.
-      sink.onDelete(trackId, timeMillis, false);
+      sink.onOwnAlertsEnded(trackId, timeMillis);
     }
+  }
+
+  /** Returns none once the picture shows only the alerts of other senders. */
+  private Set<AlertKind> findRaisedKinds(SenderTrack key, long receivedAtMillis, FeedSink sink) {
+    RaisedAlerts raised = raisedAlerts.get(key);
+    if (raised == null) {
+      return Set.of();
+    }
+    if (receivedAtMillis - raised.receivedAtMillis > SETTLING_MILLIS
+        && sink.findShownAlertKind(key.trackId()) != null
+        && !sink.hasLiveAlert(key.trackId())) {
+      raised.kinds.clear();
+    }
+    raised.receivedAtMillis = receivedAtMillis;
+    return raised.kinds;
   }
 
   /**

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.facts.TrackView;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
@@ -28,7 +29,6 @@ import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.access.Role;
-import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.report.LiveSignal;
 import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.task.TaskErrors;
@@ -224,12 +224,19 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
             .noneMatch(event -> event.isAlert() && event.key().scope().trackId().isEmpty());
   }
 
-  /** A local contact includes the alerts of its saved track. */
+  @Override
+  public boolean hasLiveAlert(String trackId) {
+    TrackState track = findAlertedTrack(trackId);
+    if (track == null) {
+      return false;
+    }
+    String source = resolveSource(trackId, Description.NONE);
+    return TrackView.findLiveAlerts(track.attributes().facts().explicitFacts()).stream()
+        .anyMatch(alert -> alert.source().equals(source));
+  }
+
   private @Nullable TrackState findAlertedTrack(String trackId) {
-    LocalContact contact = services.fanOut().getLocalContacts().findContact(trackId);
-    TrackState track =
-        contact != null ? contact.state() : services.fanOut().getMarkedTracks().findTrack(trackId);
-    return track != null && track.attributes().isAlert() ? track : null;
+    return services.fanOut().getLocalContacts().findAlertedTrack(trackId);
   }
 
   private static @Nullable Alert findEmergency(@Nullable TrackState track) {
@@ -307,6 +314,14 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
     }
   }
 
+  /** An operator's withdrawal would also end the alerts of other sources. */
+  @Override
+  public void onOwnAlertsEnded(String trackId, long timeMillis) {
+    submitCancellation(
+        new Request.Withdrawal(
+            trackId, resolveSource(trackId, Description.NONE), timeMillis, false));
+  }
+
   /** Returns false, and submits nothing, for a sensor or past the budget of audited actions. */
   private boolean trySubmitAudited(String action, Request request) {
     AuditLog auditLog = services.accessControl().getAuditLog();
@@ -331,11 +346,14 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   @Override
   public void onCancellation(
       String trackId, @Nullable AlertKind kind, long timeMillis, boolean isDated) {
+    submitCancellation(
+        Request.Withdrawal.createCancellation(
+            trackId, resolveSource(trackId, Description.NONE), timeMillis, kind));
+  }
+
+  private void submitCancellation(Request cancellation) {
     if (isAllowed(Permission.SUBMIT_REPORTS)) {
-      Request request =
-          stampRequest(
-              Request.Withdrawal.createCancellation(
-                  trackId, resolveSource(trackId, Description.NONE), timeMillis, kind));
+      Request request = stampRequest(cancellation);
       if (!trySubmitAudited("cancel", request)) {
         submitRequest(request);
       }

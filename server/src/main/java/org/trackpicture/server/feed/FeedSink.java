@@ -18,6 +18,16 @@ public interface FeedSink extends DistressSignals.Output {
   /** Reports a delete. Unless it {@code drops}, it only marks the track stale, or ends an alert. */
   void onDelete(String trackId, long timeMillis, boolean drops);
 
+  /** Reports the end of the sender's own alerts, which marks a track without any stale. */
+  default void onOwnAlertsEnded(String trackId, long timeMillis) {
+    onDelete(trackId, timeMillis, false);
+  }
+
+  /** Returns whether the picture has an alert of the sender, even behind another one. */
+  default boolean hasLiveAlert(String trackId) {
+    return false;
+  }
+
   /** {@code detail} names the field and the value. */
   void onInvalid(String detail);
 

@@ -3,7 +3,6 @@ package org.trackpicture.server.feed;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.TrackState;
@@ -11,23 +10,27 @@ import org.trackpicture.server.fanout.EncodingContext;
 import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.Step;
-import org.trackpicture.server.fanout.StreamEncoder;
+import org.trackpicture.server.feed.ClientMarkers.ShownContact;
 
 /**
  * The local contacts that one TAK client shows. A contact takes the uid of its track, so the client
  * has one marker per id, and gets no saved state meanwhile. Only the fan-out thread uses an
- * instance.
+ * instance, except for {@link #releaseContacts}.
  */
 final class TakContacts {
-  private record ShownContact(TrackState state, String note) {}
-
   private final Function<String, @Nullable LocalContact> contactFinder;
   private final CotEncoder encoder;
 
   /** Withholds from the client what it has sent itself. */
-  private final StreamEncoder session;
+  private final TakSession session;
 
-  private final Map<String, ShownContact> contactsById = new HashMap<>();
+  private final ClientMarkers markers;
+
+  /** The client's contacts, with the alerts that it holds of them. */
+  private final ClientMarkers.UidMap uidsById;
+
+  /** The contacts of which the client is an author, whose next change may be only its echo. */
+  private final Map<String, TrackState> ownStatesById = new HashMap<>();
 
   /** The id whose step this class is passing to {@link #session}. */
   private @Nullable String activeId;
@@ -35,7 +38,10 @@ final class TakContacts {
   TakContacts(
       Function<String, @Nullable LocalContact> contactFinder,
       CotEncoder encoder,
-      StreamEncoder session) {
+      ClientMarkers markers,
+      TakSession session) {
+    this.markers = markers;
+    uidsById = markers.createMap();
     this.contactFinder = contactFinder;
     this.encoder = encoder;
     this.session = session;
@@ -43,9 +49,7 @@ final class TakContacts {
 
   /** Returns whether the client's marker shows a contact, which a saved state would move back. */
   boolean showsContact(String trackId) {
-    return !contactsById.isEmpty()
-        && contactsById.containsKey(trackId)
-        && !trackId.equals(activeId);
+    return uidsById.findUids(trackId) != null && !trackId.equals(activeId);
   }
 
   /**
@@ -71,45 +75,71 @@ final class TakContacts {
               + Instant.ofEpochMilli(context.getObservedAtMillis(saved))
               + ".";
     }
-    ShownContact previous = contactsById.put(state.id(), new ShownContact(state, note));
-    encodeUpdate(
-        createStep(state, previous == null ? saved : previous.state()), note, context, output);
+    CotAlertUids heldUids = uidsById.findUids(state.id());
+    TrackState previous = heldUids == null ? saved : ownStatesById.remove(state.id());
+    uidsById.putUids(state.id(), CotAlertUids.findShown(state), new ShownContact(state, note));
+    if (session.isAuthor(state.id())) {
+      ownStatesById.put(state.id(), state);
+    }
+    if (heldUids == null) {
+      heldUids = saved == null ? CotAlertUids.findPossible(state) : CotAlertUids.findShown(saved);
+    }
+    encodeUpdate(createStep(state, previous), heldUids, note, context, output);
   }
 
-  @Nullable TrackState findShownState(String trackId) {
-    ShownContact shown = contactsById.get(trackId);
-    return shown == null ? null : shown.state();
+  void releaseContacts() {
+    uidsById.closeMap();
   }
 
   /** Ends those of {@code heldUids} that the shown contact lacks, which removes its marker. */
   void endAlerts(
       String trackId, CotAlertUids heldUids, EncodingContext context, OutputBuffer output) {
-    ShownContact shown = Objects.requireNonNull(contactsById.get(trackId));
-    CotAlertUids endedUids = heldUids.removeUids(CotAlertUids.findShown(shown.state()));
+    ShownContact shown = markers.findContact(trackId);
+    CotAlertUids shownUids = uidsById.findUids(trackId);
+    if (shown == null || shownUids == null) {
+      return;
+    }
+    // The latest contact can be later than the one that a slow client has.
+    CotAlertUids latestUids = CotAlertUids.findShown(shown.state());
+    CotAlertUids endedUids = heldUids.removeUids(latestUids);
     if (!endedUids.isEmpty()) {
+      uidsById.putUids(trackId, shownUids.addUids(latestUids), null);
       encoder.encodeAlertEnds(shown.state(), endedUids, context, output);
-      encodeUpdate(createStep(shown.state(), shown.state()), shown.note(), context, output);
+      Step step = createStep(shown.state(), shown.state());
+      encodeUpdate(step, CotAlertUids.NONE, shown.note(), context, output);
     }
   }
 
   void encodeContactEnd(
       String trackId, @Nullable TrackState saved, EncodingContext context, OutputBuffer output) {
-    TrackState previous = findShownState(trackId);
-    contactsById.remove(trackId);
-    if (previous != null && saved != null) {
+    ShownContact shown = markers.findContact(trackId);
+    CotAlertUids heldUids = uidsById.findUids(trackId);
+    TrackState previous = ownStatesById.remove(trackId);
+    uidsById.removeTrack(trackId);
+    if (shown == null || heldUids == null) {
+      return;
+    }
+    if (saved != null) {
       // The client keeps the contact's remark until another replaces it.
-      encodeUpdate(createStep(saved, previous), "Saved.", context, output);
-    } else if (previous != null) {
-      session.encodeRemoval(createStep(previous.withDropped(true), previous), context, output);
+      encodeUpdate(createStep(saved, previous), heldUids, "Saved.", context, output);
+    } else {
+      TrackState last = shown.state();
+      encoder.encodeAlertEnds(
+          last, heldUids.removeUids(CotAlertUids.findShown(last)), context, output);
+      session.encodeRemoval(createStep(last.withDropped(true), last), context, output);
     }
   }
 
-  private void encodeUpdate(Step step, String note, EncodingContext context, OutputBuffer output) {
-    activeId = step.track().id();
+  private void encodeUpdate(
+      Step step, CotAlertUids heldUids, String note, EncodingContext context, OutputBuffer output) {
+    TrackState state = step.track();
+    activeId = state.id();
     boolean isAdmitted = session.admitUpdate(step, context);
     activeId = null;
     if (isAdmitted) {
-      encoder.encodeWithNote(step, note, context, output);
+      encoder.encodeAlertEnds(
+          state, heldUids.removeUids(CotAlertUids.findShown(state)), context, output);
+      encoder.encodeWithNote(createStep(state, state), note, context, output);
     }
   }
 

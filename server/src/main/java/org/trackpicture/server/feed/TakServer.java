@@ -60,6 +60,7 @@ final class TakServer {
   private final CotDecoder decoder;
   private final CotEncoder encoder;
   private final TakAuthors authors = new TakAuthors();
+  private final ClientMarkers clientMarkers = new ClientMarkers();
   private final Map<String, byte[]> framesByEvent = TakNegotiator.createFrameCache();
 
   TakServer(
@@ -127,7 +128,8 @@ final class TakServer {
                 sentMarkers,
                 filtersByClient.containsKey(credential.id())
                     ? credential.id()
-                    : SentMarkers.UNFILTERED));
+                    : SentMarkers.UNFILTERED),
+            clientMarkers);
     channel
         .eventLoop()
         .schedule(session::resolveAuthor, AUTHOR_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);

@@ -1,9 +1,8 @@
 package org.trackpicture.server.feed;
 
 import java.net.InetSocketAddress;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -11,7 +10,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.Event;
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.AccuracyRounding;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
@@ -54,7 +55,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
    * The tracks that are sent again once the post is current, because they may be outdated, with the
    * alerts that the client can hold of them.
    */
-  private final Map<String, CotAlertUids> deferredUidsById = new HashMap<>();
+  private final ClientMarkers.UidMap deferredUidsById;
 
   private boolean isAuthorResolved;
 
@@ -69,9 +70,11 @@ final class TakSession implements RequestOrigin, StreamEncoder {
       TakAuthors.Client client,
       CotEncoder encoder,
       Function<String, @Nullable LocalContact> contactFinder,
-      MarkerSweep sweep) {
+      MarkerSweep sweep,
+      ClientMarkers markers) {
+    deferredUidsById = markers.createMap();
     this.sweep = sweep;
-    contacts = new TakContacts(contactFinder, encoder, this);
+    contacts = new TakContacts(contactFinder, encoder, markers, this);
     this.authors = authors;
     this.client = client;
     this.encoder = encoder;
@@ -145,6 +148,12 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   public synchronized void onDisconnect(InetSocketAddress sender) {
     isAuthorResolved = true;
     authors.releaseAuthorId(client, authorId);
+    contacts.releaseContacts();
+    deferredUidsById.closeMap();
+  }
+
+  synchronized boolean isAuthor(String trackId) {
+    return authors.findSubmission(authorId, trackId) != null;
   }
 
   @Override
@@ -178,6 +187,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
     if (submission != null && report != null) {
       Precision precision = context.settings().precision();
       if (isEcho(step.track(), report, submission, precision)
+          && !changesFurtherAlerts(step)
           && !hasForeignChange(step, report, submission, precision)) {
         if (!isAuthorResolved && !newTrackIds.contains(step.track().id())) {
           withheldIds.add(step.track().id());
@@ -247,11 +257,13 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   public synchronized void encodeStatus(
       int backlogCount, EncodingContext context, OutputBuffer output) {
     connectedAtMillis = Math.min(connectedAtMillis, context.nowMillis());
-    for (String trackId :
-        deferredUidsById.keySet().stream()
-            .filter(id -> CotEncoder.isCurrent(id, context))
-            .toList()) {
-      CotAlertUids heldUids = Objects.requireNonNull(deferredUidsById.remove(trackId));
+    List<String> dueIds =
+        context.status().state() == PostStatus.State.CONNECTED
+            ? deferredUidsById.selectTrackIds(id -> CotEncoder.isCurrent(id, context))
+            : List.of();
+    for (String trackId : dueIds) {
+      CotAlertUids heldUids = Objects.requireNonNull(deferredUidsById.findUids(trackId));
+      deferredUidsById.removeTrack(trackId);
       if (!contacts.showsContact(trackId)) {
         resender.accept(trackId);
       } else if (!hasOwnAlert(trackId)) {
@@ -320,7 +332,9 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   }
 
   private void deferTrack(TrackState track) {
-    deferredUidsById.merge(track.id(), CotAlertUids.findPossible(track), CotAlertUids::addUids);
+    CotAlertUids heldUids =
+        Objects.requireNonNullElse(deferredUidsById.findUids(track.id()), CotAlertUids.NONE);
+    deferredUidsById.putUids(track.id(), heldUids.addUids(CotAlertUids.findPossible(track)), null);
   }
 
   /**
@@ -377,6 +391,18 @@ final class TakSession implements RequestOrigin, StreamEncoder {
                       && event.getStatedAtMillis() >= alertedAtMillis);
     }
     return previous != null && hasForeignIdentity(previous.attributes(), attributes, source);
+  }
+
+  /** A further alert has a uid that only this post gives it, so it is never an echo. */
+  private static boolean changesFurtherAlerts(Step step) {
+    return step.previous() == null
+        ? !CotAlertUids.findPossible(step.track()).listFurtherKinds().isEmpty()
+        : !listFurtherAlerts(step.previous()).equals(listFurtherAlerts(step.track()));
+  }
+
+  private static List<Alert> listFurtherAlerts(TrackState track) {
+    List<Alert> alerts = track.attributes().alerts();
+    return hasAlert(track) ? alerts.subList(1, alerts.size()) : List.of();
   }
 
   private static boolean hasForeignIdentity(Attributes previous, Attributes next, String source) {

@@ -1,11 +1,10 @@
 package org.trackpicture.server.outbox;
 
-import java.util.stream.Stream;
-import java.util.Collection;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,6 +22,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.ingress.Ingress;
 import org.trackpicture.core.post.PostStatus;
@@ -439,9 +439,11 @@ public final class Outbox implements AutoCloseable {
                 tracks.stream().flatMap(track -> track.entries().stream()))
             .filter(entry -> entry.status() == Status.CANCELLED)
             .toList();
-    Set<Long> operationIds = entries.stream().map(OutboxEntry::operationId).collect(Collectors.toSet());
+    Set<Long> operationIds =
+        entries.stream().map(OutboxEntry::operationId).collect(Collectors.toSet());
     if (!operationIds.equals(storedCancelledIds)) {
-      cancelledFile.writeEntries(entries.stream().map(entry -> new TrackEntries(List.of(entry))).toList());
+      cancelledFile.writeEntries(
+          entries.stream().map(entry -> new TrackEntries(List.of(entry))).toList());
       storedCancelledIds = operationIds;
     }
   }

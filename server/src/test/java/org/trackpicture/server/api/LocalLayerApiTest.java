@@ -1,6 +1,5 @@
 package org.trackpicture.server.api;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
 
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
@@ -239,7 +239,8 @@ class LocalLayerApiTest extends ApiFixture {
     submitReports(record.formatted(NOW_MILLIS / 1000, "1200"));
 
     assertThat(getContact().path("alert").asBoolean()).isFalse();
-    assertThat(((Request.Withdrawal) post.requests.get(post.requests.size() - 1)).alertKind()).isNull();
+    assertThat(((Request.Withdrawal) post.requests.get(post.requests.size() - 1)).alertKind())
+        .isNull();
   }
 
   @Test

@@ -27,6 +27,8 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.access.AccessControl;
 import org.trackpicture.server.access.AuditLog;
+import org.trackpicture.server.access.Credential;
+import org.trackpicture.server.access.Role;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.metrics.PostMetrics;
@@ -302,7 +304,7 @@ class FeedRestartTest {
             new AccessControl(token -> null, auditLog),
             new PostMetrics(post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of())),
             post.openRetryQueue(directory)),
-        feedName,
+        new Credential(feedName, Role.SENSOR),
         protocol,
         decoder,
         message);

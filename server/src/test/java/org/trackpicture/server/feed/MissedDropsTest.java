@@ -30,7 +30,8 @@ class MissedDropsTest implements StreamSink {
           new TakAuthors.Client("viewer", InetAddress.getLoopbackAddress()),
           new CotEncoder("cluster"),
           trackId -> null,
-          new MarkerSweep(new SentMarkers(List.of()), SentMarkers.UNFILTERED));
+          new MarkerSweep(new SentMarkers(List.of()), SentMarkers.UNFILTERED),
+          new ClientMarkers());
 
   @AfterEach
   void closePost() {
@@ -98,6 +99,20 @@ class MissedDropsTest implements StreamSink {
     publishTrack("marker", "a-h-G", true);
     publishTrack("alert", "b-a-o-tbl", true);
     assertThat(connectClient(TrackFilter.ALL)).contains("b-a-o-can").doesNotContain("marker");
+  }
+
+  @Test
+  void expiredMarkerNeedsADeleteIfAnEarlierVersionWasValidForLonger() {
+    post.nowMillis = FakePost.NOW_MILLIS + 3_600_000;
+    TrackState track =
+        CotRoundTrip.createTrack(
+            CotRoundTrip.decodeReport(CotDecoderTest.createEvent("marker", "a-h-G", ""), "sensor"));
+    post.fanOut.onTrack(
+        track
+            .withAttributes(track.attributes().withEarlierExpiry(post.nowMillis + 1))
+            .withDropped(true));
+
+    assertThat(connectClient(TrackFilter.ALL)).contains("<link uid='marker'");
   }
 
   @Test

@@ -35,6 +35,8 @@ final class SequencedFeeds implements AutoCloseable {
   /** Whether each message goes to a new decoder, with the stored state of the previous one. */
   boolean restartsDecoders;
 
+  Role role = Role.SENSOR;
+
   private final FakePost post = new FakePost();
   private final ShardLog log = new ShardLog();
   private final Sequencer sequencer =
@@ -83,16 +85,17 @@ final class SequencedFeeds implements AutoCloseable {
       }
       decodersByFeed.put(feedName, decoder);
     }
-    decodeMessage(services, feedName, protocol, decoder, message);
+    decodeMessage(services, new Credential(feedName, role), protocol, decoder, message);
   }
 
   /** Returns once the picture has the result. */
   static void decodeMessage(
       FeedServices services,
-      String feedName,
+      Credential credential,
       FeedProtocol protocol,
       FrameDecoder decoder,
       String message) {
+    String feedName = credential.id();
     EmbeddedChannel channel = new EmbeddedChannel();
     new FeedInputHandler(
             services,
@@ -104,12 +107,16 @@ final class SequencedFeeds implements AutoCloseable {
                 Accuracy.NONE,
                 new FeedCounters(feedName, "test"),
                 channel.eventLoop()),
-            new Credential("feed:" + feedName, Role.SENSOR),
+            credential,
             new FeedSenders(feedName, "kestrel", false, FeedSenders.Scope.CONNECTION),
             new BacklogDetector())
         .decodeInput(
             Unpooled.copiedBuffer(message, StandardCharsets.UTF_8),
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 1));
+    if (credential.role() == Role.OPERATOR) {
+      // Its requests wait for their entries in the audit log, which precede this one.
+      services.accessControl().getAuditLog().appendRequest(credential, "", "test", "").join();
+    }
     channel.advanceTimeBy(1, TimeUnit.SECONDS);
     channel.runPendingTasks();
     channel.runPendingTasks();

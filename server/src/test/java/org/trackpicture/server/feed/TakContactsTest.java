@@ -5,7 +5,9 @@ import static org.trackpicture.server.feed.CotRoundTrip.captureOutput;
 import static org.trackpicture.server.feed.CotRoundTrip.createTrack;
 import static org.trackpicture.server.feed.CotRoundTrip.encodeUpdate;
 
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import org.trackpicture.server.fanout.Step;
 
 class TakContactsTest {
   private final Map<String, LocalContact> contactsById = new HashMap<>();
+  private final ClientMarkers markers = new ClientMarkers();
   private final TakAuthors authors = new TakAuthors();
   private final TakSession viewer = openSession("bravo");
   private final TrackState saved = createTrack(createReport("a-f-G", 1));
@@ -70,6 +73,42 @@ class TakContactsTest {
     assertThat(encodeContactEnd(author, null)).doesNotContain("__forcedelete");
   }
 
+  @Test
+  void slowClientGetsTheEndOfAnAlertThatTheLatestContactLacks() {
+    TakSession slow = openSession("slow");
+    encodeContact(slow, createReport("b-a-o-tbl", 5), null);
+    encodeContact(viewer, createReport("a-f-G", 6), null);
+
+    assertThat(encodeContactEnd(viewer, null))
+        .contains("__forcedelete")
+        .doesNotContain("b-a-o-can");
+    assertThat(encodeContactEnd(slow, null)).containsSubsequence("b-a-o-can", "__forcedelete");
+  }
+
+  @Test
+  void clientsShareOneCopyOfAContactUntilTheLastHasLeft() {
+    TakSession other = openSession("other");
+    WeakReference<TrackState> firstState = showContact(other, createReport("a-f-G", 5));
+    encodeContact(viewer, createReport("a-f-G", 6), null);
+    FakePost.waitUntil(
+        () -> {
+          System.gc();
+          return firstState.get() == null;
+        });
+
+    encodeContactEnd(viewer, null);
+    assertThat(markers.findContact("marker")).isNotNull();
+    other.onDisconnect(new InetSocketAddress(0));
+    encodeContact(other, createReport("a-f-G", 7), null);
+    assertThat(markers.findContact("marker")).isNull();
+  }
+
+  private static WeakReference<TrackState> showContact(TakSession session, Request.Report report) {
+    LocalContact contact = createContact(report, false);
+    captureOutput(0, (context, output) -> session.encodeContact(contact, null, context, output));
+    return new WeakReference<>(contact.state());
+  }
+
   private static String encodeContact(
       TakSession session, Request.Report report, TrackState savedState) {
     return captureOutput(
@@ -102,6 +141,7 @@ class TakContactsTest {
         new TakAuthors.Client(credentialId, InetAddress.getLoopbackAddress()),
         new CotEncoder("cluster"),
         contactsById::get,
-        new MarkerSweep(new SentMarkers(List.of()), SentMarkers.UNFILTERED));
+        new MarkerSweep(new SentMarkers(List.of()), SentMarkers.UNFILTERED),
+        markers);
   }
 }

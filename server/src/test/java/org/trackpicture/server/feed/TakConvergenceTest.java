@@ -142,7 +142,8 @@ class TakConvergenceTest {
                   new CotEncoder("cluster"),
                   post.fanOut.getLocalContacts()::findContact,
                   new MarkerSweep(
-                      markers, filter.equals(HOSTILE) ? "hostile" : SentMarkers.UNFILTERED));
+                      markers, filter.equals(HOSTILE) ? "hostile" : SentMarkers.UNFILTERED),
+                  new ClientMarkers());
           Subscription subscription =
               post.fanOut.openSubscription(
                   new SubscriptionRequest(

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
@@ -172,6 +173,26 @@ class TakSessionTest {
   }
 
   @Test
+  void authorOfAnEmergencyGetsAnotherSourcesFurtherAlertAndItsEnd() {
+    TrackState position = submitReport("a-f-G", 1);
+    long timeMillis = FakePost.NOW_MILLIS + 1_100;
+    TrackState emergency =
+        FakePost.joinRequests(position, FakePost.createAlert(position, "alpha", timeMillis));
+    TrackState both =
+        FakePost.joinRequests(emergency, createReport("b-a-g", 1).moveTo("marker", "fence"));
+    TrackState cancelled =
+        FakePost.joinRequests(
+            both,
+            Request.Withdrawal.createCancellation("marker", "fence", timeMillis, AlertKind.BREACH));
+
+    assertThat(admitDuringReport(emergency, both)).isTrue();
+    assertThat(admitDuringReport(null, both)).isTrue();
+    assertThat(admitDuringReport(both, both)).isFalse();
+    assertThat(admitDuringReport(both, cancelled)).isTrue();
+    assertThat(admitDuringReport(null, cancelled)).isTrue();
+  }
+
+  @Test
   void secondDeviceWithTheAuthorsCertificateGetsAForcedDelete() {
     TakSession second = openSession(new TakAuthors(), "alpha");
     TrackState track = submitReport("a-h-G", 0);
@@ -226,6 +247,7 @@ class TakSessionTest {
         new TakAuthors.Client(credentialId, InetAddress.getLoopbackAddress()),
         new CotEncoder("cluster"),
         trackId -> null,
-        new MarkerSweep(new SentMarkers(List.of()), SentMarkers.UNFILTERED));
+        new MarkerSweep(new SentMarkers(List.of()), SentMarkers.UNFILTERED),
+        new ClientMarkers());
   }
 }
