@@ -88,6 +88,8 @@ export interface TrackDetails extends TrackClaims {
   conflicts?: Conflict[];
   /** Who states the other side of each conflict, and the disputed values under an amendment. */
   claims?: Conflict[];
+  /** The conflicts and claims that did not fit into the stream's record. */
+  omitted_statement_count?: number;
   /** The position has only its time of receipt. */
   undated?: true;
   source?: string;

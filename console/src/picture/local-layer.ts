@@ -24,6 +24,8 @@ interface Entry {
   /** The post that the console has lost, if this is its last copy of that post's contact. */
   retainedFrom: string | null;
   hasEnded: boolean;
+  /** Whether that post no longer has the contact, so that only a retained alert keeps it. */
+  isMissingAtPost: boolean;
   freeAtMillis: number | null;
   /** The version of the saved track that the slot was filled with: 0 for none, and -1 if it is due. */
   appliedVersion: number;
@@ -65,6 +67,7 @@ export class LocalLayer {
       contact: replaceAlerts(contact, [...(contact.alerts ?? []), ...retainedAlerts]),
       retainedFrom: null,
       hasEnded: false,
+      isMissingAtPost: false,
       freeAtMillis: null,
       appliedVersion: -1,
     });
@@ -91,7 +94,13 @@ export class LocalLayer {
     }
   }
 
-  /** No post ends a retained contact, so the console applies its operator's drop itself. */
+  /** A new stream of `post` has sent all of its contacts, so the others from it have ended. */
+  endMissingContacts(post: string): void {
+    for (const entry of this.entryById.values())
+      entry.isMissingAtPost ||= entry.retainedFrom === post;
+  }
+
+  /** No other post ends a retained contact, so the console applies its operator's drop itself. */
   dropRetainedContact(id: string, timeMillis: number): void {
     const entry = this.entryById.get(id);
     if (!entry) return;
@@ -128,6 +137,7 @@ export class LocalLayer {
       }
       const isCovered = coveringSlot !== undefined && this.isCovered(entry, coveringSlot);
       if (entry.retainedFrom) entry.hasEnded ||= isCovered || isExpired(entry.contact, request);
+      if (entry.isMissingAtPost) entry.hasEnded ||= getRetainedAlerts(entry).length === 0;
       const liveSlot = table.findLiveSlot(id) ?? null;
       const isShown = !entry.hasEnded && !isCovered;
       if (isShown) this.fillSlot(entry, savedSlot);
@@ -197,10 +207,13 @@ export class LocalLayer {
       (saved.details.amended_at ?? 0) > (contact.amended_at ?? 0);
     const { details, ...identity } = hasSavedIdentity ? saved : own;
     const liveDetails = isLive ? saved.details : {};
-    const { alerts } = replaceAlerts(contact, [
-      ...(liveDetails.alerts ?? []),
-      ...getAddedAlerts(contact, liveDetails),
-    ]);
+    const addedAlerts = getAddedAlerts(contact, liveDetails);
+    const { alerts } = replaceAlerts(contact, [...(liveDetails.alerts ?? []), ...addedAlerts]);
+    // The symbol has values of both. A simulated one never disguises the other's real alert.
+    const hasRealAlert =
+      (addedAlerts.length > 0 && !contact.exercise) ||
+      (liveDetails.alerts !== undefined && !liveDetails.exercise);
+    const markings = [contact.marking, details.marking].flatMap((text) => text?.split(" + ") ?? []);
     const { source, withdrawn, undated } = contact;
     return {
       ...identity,
@@ -213,6 +226,8 @@ export class LocalLayer {
         withdrawn,
         undated,
         alerts,
+        exercise: hasRealAlert ? undefined : (contact.exercise ?? details.exercise),
+        marking: [...new Set(markings)].join(" + ") || undefined,
       },
     };
   }

@@ -154,11 +154,13 @@ export class StreamConnection {
       this.picture.localLayer.setContact(message);
     } else if (message.type === "local_end") {
       this.picture.localLayer.endContact(message.track_id);
+    } else if (message.type === "local_synced") {
+      if (this.source) this.picture.localLayer.endMissingContacts(this.source.post);
     } else if (message.type === "synced") {
       this.health.phase = message.unconfirmed ? "unconfirmed" : "live";
       this.health.hasFailed = this.health.isTransferring = false;
       this.transferTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
-    } else if (message.type === "status") {
+    } else {
       this.health.status = message;
       const previousId = this.historyId;
       this.historyId = message.history_id ?? previousId;

@@ -129,6 +129,8 @@ export function getNotes(track: TrackView, timeMillis: number): string[] {
     ...(details.claims ?? []).map(
       (claim) => (claim === findFederateDispute(track) ? "Conflict: " : "") + describeClaim(claim),
     ),
+    details.omitted_statement_count &&
+      `${details.omitted_statement_count} further statements of its sources are not listed.`,
     ...describeAmendments(track, timeMillis),
     describeReportedValues(details),
   ].filter((note) => typeof note === "string");

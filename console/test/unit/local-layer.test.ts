@@ -97,6 +97,34 @@ test("the contacts of a lost post stay until they are saved, dropped or long sta
   assert.equal(getSymbol(dropped), null);
 });
 
+test("a retained contact ends when its own post no longer has it", () => {
+  const picture = createPicture([]);
+  picture.localLayer.setContact(CONTACT);
+  picture.localLayer.retainContacts("merlin");
+  picture.localLayer.endMissingContacts("osprey");
+  assert.deepEqual(getSymbol(picture), ["LOCAL", 0.5, true]);
+  picture.localLayer.endMissingContacts("merlin");
+  assert.equal(getSymbol(picture), null);
+});
+
+test("a retained contact that its post no longer has ends with its retained alert", () => {
+  const picture = createRetainedAlert();
+  picture.localLayer.endMissingContacts("merlin");
+  assert.equal(createScene(picture).realAlerts.alertCount, 1);
+  picture.localLayer.endRetainedAlert({ trackId: "t0", kind: "emergency", post: "merlin" }, true);
+  assert.deepEqual(getSymbol(picture), ["", 0, false]);
+});
+
+test("a retained contact keeps its marking, and its real alert is no exercise", () => {
+  const picture = createPicture([{ details: { exercise: true, marking: "RESTRICTED" } }]);
+  const alerts = [{ kind: "emergency", alerted_at: 5000, unsaved: true } as const];
+  picture.localLayer.setContact({ ...CONTACT, known: true, marking: "SECRET", alerts });
+  picture.localLayer.retainContacts("merlin");
+  assert.equal(createScene(picture).realAlerts.alertCount, 1);
+  const tracks = filterTracks(picture, "");
+  assert.equal(tracks.getView(tracks.slots[0]).details.marking, "SECRET + RESTRICTED");
+});
+
 test("an id keeps its held row while its contact comes and goes", () => {
   const picture = createPicture([{}, {}]);
   const list = new TrackList();

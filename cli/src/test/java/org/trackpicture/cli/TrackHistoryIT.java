@@ -87,6 +87,9 @@ class TrackHistoryIT {
         archive.runSuccessfully("feed --post kestrel --id-prefix " + input);
         String prefix = input.substring(0, 2) + "x:";
         waitUntil(() -> assertThat(describeTracks(client, prefix)).as(input).isEqualTo(expected));
+        waitUntil(
+            () ->
+                assertThat(client.findTrack(prefix + "amended").get().label()).as(input).isNull());
       }
     }
   }
@@ -108,7 +111,10 @@ class TrackHistoryIT {
     Files.writeString(directory.resolve("incident.csv"), rows);
     archive.runSuccessfully("feed --post kestrel incident.csv");
     waitUntil(() -> assertThat(client.findTrack("x:dropped")).get().matches(Track::alert));
+    client.amendLabel("x:amended", "REVERTED");
     client.amendAffiliation("x:amended", "hostile");
+    waitUntil(() -> assertThat(client.findTrack("x:amended").get().label()).isNotNull());
+    client.amendLabel("x:amended", null);
     client.cancelAlert("x:cancelled", getTimeMillis(client), "emergency");
     client.mergeTracks("x:merged2", "x:merged1");
     client.dropTrack("x:dropped");

@@ -26,7 +26,7 @@ final class ExportedVersions {
     private long lastRequestMillis = Long.MIN_VALUE;
 
     private @Nullable String droppedAt;
-    private @Nullable String icaoAddress;
+    private Description description = Description.NONE;
     private boolean isWithdrawn;
 
     private long takeNextMillis() {
@@ -44,14 +44,16 @@ final class ExportedVersions {
 
   void addVersion(SensorReport report, ExportedValues values) {
     Copy copy = copiesById.computeIfAbsent(report.trackId(), id -> new Copy());
-    copy.icaoAddress = report.description().icaoAddress();
+    boolean hasEndedValue = hasEndedValue(copy.description, report.description());
+    copy.description = report.description();
     if (values.isDropped()) {
       endTrack(report.trackId(), copy, copiesById.get(values.getText("merged_into")));
       return;
     }
     // Only the reuse of an id gives a live track another time of its last drop.
     boolean startsTrack =
-        copy.droppedAt != null && !copy.droppedAt.equals(values.getText("dropped_at"));
+        copy.droppedAt != null
+            && (hasEndedValue || !copy.droppedAt.equals(values.getText("dropped_at")));
     copy.droppedAt = values.getText("dropped_at");
     Map<AlertKind, String> alertTypes = findAlertTypes(report, values);
     cancelAlerts(report.trackId(), copy, startsTrack ? Map.of() : alertTypes);
@@ -66,6 +68,13 @@ final class ExportedVersions {
       sink.onDelete(report.trackId(), copy.takeNextMillis(), false);
     }
     copy.isWithdrawn = values.isWithdrawn();
+  }
+
+  /** A report that omits a value keeps it, and only a new track ends a label. */
+  private static boolean hasEndedValue(Description previous, Description next) {
+    return Field.ALL.stream()
+        .filter(field -> field != Field.COT_TYPE)
+        .anyMatch(field -> previous.getValue(field) != null && next.getValue(field) == null);
   }
 
   /** An export of 0.4.0 has only the most severe alert, in {@code cot_type}. */
@@ -89,8 +98,9 @@ final class ExportedVersions {
   /** Ids with one address merge again by themselves, and a drop would then reach the primary. */
   private void endTrack(String trackId, Copy copy, @Nullable Copy primary) {
     cancelAlerts(trackId, copy, Map.of());
+    String address = copy.description.icaoAddress();
     boolean mergesAgain =
-        primary != null && copy.icaoAddress != null && copy.icaoAddress.equals(primary.icaoAddress);
+        primary != null && address != null && address.equals(primary.description.icaoAddress());
     if (copy.droppedAt != null && !mergesAgain) {
       sink.onDelete(trackId, copy.takeNextMillis(), true);
     }

@@ -6,10 +6,11 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.TrackState;
 
 /**
- * Keeps the periods of a source's replaced markings, so that an export can withhold what it stated
- * in them. Each record is a source of its own, whose name has the start and the marking. Its only
+ * Keeps the periods of a source's replaced markings, so that what it stated in them keeps its
+ * marking. Each record is a source of its own, whose name has the start and the marking. Its only
  * claim has no value, so no view shows it, and its two times are the period.
  */
 public final class FormerMarkings {
@@ -96,9 +97,13 @@ public final class FormerMarkings {
   }
 
   private static List<SourceFacts> getRecords(TrackFacts facts) {
-    return facts.sources().size() < 2
-        ? List.of()
-        : facts.sources().stream().filter(FormerMarkings::isRecord).toList();
+    // Every output of a track calls this, and nearly no track has a record.
+    for (int index = 0; index < facts.sources().size(); index++) {
+      if (isRecord(facts.sources().get(index))) {
+        return facts.sources().stream().filter(FormerMarkings::isRecord).toList();
+      }
+    }
+    return List.of();
   }
 
   /** Returns whether {@code facts} have the period of the last marking that {@code source} left. */
@@ -125,18 +130,53 @@ public final class FormerMarkings {
     return source == null
         || records.stream()
             .filter(record -> isRecordOf(record, source) && !isReleased(record, isListed))
-            .flatMap(record -> record.claims().stream())
             .noneMatch(
-                period ->
-                    position.enteredAtMillis() != 0
-                        ? containsTime(period, position.enteredAtMillis())
-                        : precision.toTime(period.firstKnownAtMillis()) <= time
-                            && time < precision.toTime(period.statedAtMillis()));
+                record -> containsPosition(record, time, position.enteredAtMillis(), precision));
+  }
+
+  /**
+   * Returns the replaced markings under which a value or the position of {@code track} was stated.
+   */
+  public static List<String> listApplying(TrackState track, Precision precision) {
+    TrackFacts facts = track.attributes().facts().explicitFacts();
+    List<SourceFacts> records = getRecords(facts);
+    if (records.isEmpty()) {
+      return List.of();
+    }
+    SourceFacts source = facts.findSource(track.attributes().source());
+    long enteredAtMillis = track.attributes().lineage().enteredAtMillis();
+    return records.stream()
+        .filter(record -> record.getLastActiveMillis() > facts.getDroppedAtMillis(record.scope()))
+        .filter(
+            record ->
+                !removePeriod(facts, record).equals(facts)
+                    || (source != null
+                        && isRecordOf(record, source)
+                        && containsPosition(
+                            record, track.observation().time(), enteredAtMillis, precision)))
+        .map(FormerMarkings::getMarking)
+        .filter(marking -> !marking.isEmpty())
+        .toList();
+  }
+
+  private static boolean containsPosition(
+      SourceFacts record, long time, long enteredAtMillis, Precision precision) {
+    return record.claims().stream()
+        .anyMatch(
+            period ->
+                enteredAtMillis != 0
+                    ? containsTime(period, enteredAtMillis)
+                    : precision.toTime(period.firstKnownAtMillis()) <= time
+                        && time < precision.toTime(period.statedAtMillis()));
+  }
+
+  private static String getMarking(SourceFacts record) {
+    String name = Scope.getSourceName(record.source());
+    return name.substring(name.lastIndexOf(SEPARATOR) + 1);
   }
 
   private static boolean isReleased(SourceFacts record, Predicate<String> isListed) {
-    String name = Scope.getSourceName(record.source());
-    String marking = name.substring(name.lastIndexOf(SEPARATOR) + 1);
+    String marking = getMarking(record);
     return marking.isEmpty() || isListed.test(marking);
   }
 

@@ -91,7 +91,7 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
       contents =
           settings.isExpired(contents, nowMillis)
               ? contents.withDropped(true)
-              : TrackVersions.markRevival(contents, facts);
+              : TrackVersions.markRevival(contents, facts, held, settings.precision());
     }
     return versions.writeFacts(held, contents, facts, nowMillis);
   }

@@ -29,10 +29,14 @@ record RequestKeys(PendingBatch batch, Admission admission) {
     if (!hasKey && !(request instanceof Request.Drop)) {
       return sequence.apply(request);
     }
-    long keyId =
-        hasKey ? request.operationId() : Hashes.hashText(request.trackId() + request.origin());
     MemberState memberState = batch.memberState;
     int keyCount = memberState.evictKeys(nowMillis);
+    // The primary can be in this shard too, and stores its result under the operation id.
+    long redirectionId = Hashes.hashText(request.operationId() + " " + request.trackId());
+    long keyId =
+        !hasKey
+            ? Hashes.hashText(request.trackId() + request.origin())
+            : memberState.getKey(redirectionId) != null ? redirectionId : request.operationId();
     StoredKey earlier = memberState.getKey(keyId);
     long timeMillis = request.origin().decidedAtMillis();
     if (earlier != null && earlier.version() != REDIRECTED) {
@@ -59,7 +63,7 @@ record RequestKeys(PendingBatch batch, Admission admission) {
     if (result instanceof Result.Refused refused) {
       String targetId = refused.findRedirection();
       if (needsKey && targetId != null && !targetId.isEmpty() && !admission.isLegacy()) {
-        storeKey(new StoredKey(keyId, timeMillis, REDIRECTED, 0, 0, false, false));
+        storeKey(new StoredKey(redirectionId, timeMillis, REDIRECTED, 0, 0, false, false));
       }
     } else if (state != null
         && (needsKey

@@ -363,7 +363,7 @@ public final class Sequencer {
             : request instanceof Request.ManualEntry
                 || memberState.getCollectedIds().findTimeMillis(request.trackId()) != 0;
     if (isRevived && view.isLive()) {
-      contents = TrackVersions.markRevival(contents, facts);
+      contents = TrackVersions.markRevival(contents, facts, held, precision);
     }
     return versions.writeFacts(held, contents, facts, nowMillis);
   }
@@ -433,7 +433,7 @@ public final class Sequencer {
                   .withExpiredAt(Math.max(nowMillis, held.attributes().expiredAtMillis() + 1)));
     }
     if (held.dropped() && !contents.dropped()) {
-      contents = TrackVersions.markRevival(contents, joined.facts());
+      contents = TrackVersions.markRevival(contents, joined.facts(), held, precision);
     }
     batch.setFacts(contents, joined.facts());
     batch.addBarrier();

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -82,10 +83,15 @@ public final class TrackVersions {
   }
 
   /** Returns {@code contents} with a time of revival that follows each drop and observation. */
-  static TrackState markRevival(TrackState contents, TrackFacts facts) {
+  static TrackState markRevival(
+      TrackState contents, TrackFacts facts, @Nullable TrackState tombstone, Precision precision) {
     long timeMillis =
         Math.max(facts.getLastReportMillis(), facts.getDroppedAtMillis(Scope.OWN) + 1);
     timeMillis = Math.max(timeMillis, FederatedFacts.getLastDropMillis(facts) + 1);
+    if (tombstone != null) {
+      // Readers date an alias's drop by its observation, which can be a former alias's.
+      timeMillis = Math.max(timeMillis, precision.toMillis(tombstone.observation().time()));
+    }
     for (Event event : facts.events()) {
       timeMillis = Math.max(timeMillis, event.isAlert() ? event.receipts().getLastMillis() : 0);
     }

@@ -5,11 +5,13 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.Claim;
+import org.trackpicture.core.facts.FormerMarkings;
 import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.facts.TrackFacts;
 
@@ -27,6 +29,19 @@ public record Markings(List<String> markings, boolean isExercise) {
   private static final List<String> LEVELS =
       List.of("TOP SECRET", "SECRET", "CONFIDENTIAL", "RESTRICTED", "", "UNCLAS");
 
+  /** Returns the markings of an output. A value keeps the marking under which it was stated. */
+  public static Markings fromTrack(TrackState track, Precision precision) {
+    Markings current = fromAttributes(track.attributes());
+    List<String> formerMarkings = FormerMarkings.listApplying(track, precision);
+    if (formerMarkings.isEmpty()) {
+      return current;
+    }
+    Set<String> stated = new HashSet<>(current.markings);
+    stated.addAll(formerMarkings);
+    return new Markings(sortMarkings(stated), current.isExercise);
+  }
+
+  /** Returns only the markings that the sources state now. */
   public static Markings fromAttributes(Attributes attributes) {
     Set<String> stated = addMarking(Set.of(), attributes.values().marking());
     List<Conflict> conflicts = attributes.view().conflicts();
@@ -45,7 +60,7 @@ public record Markings(List<String> markings, boolean isExercise) {
       }
     }
     boolean isExercise =
-        attributes.isExercise() || (!conflicts.isEmpty() && showsExerciseSource(attributes));
+        conflicts.isEmpty() ? attributes.isExercise() : isExerciseDespiteConflicts(attributes);
     return stated.isEmpty() && !isExercise ? NONE : new Markings(sortMarkings(stated), isExercise);
   }
 
@@ -99,14 +114,18 @@ public record Markings(List<String> markings, boolean isExercise) {
   }
 
   /** A simulated position is marked as such, but never disguises a real source's alert. */
-  private static boolean showsExerciseSource(Attributes attributes) {
-    List<String> exerciseSources =
+  private static boolean isExerciseDespiteConflicts(Attributes attributes) {
+    // These sources state the opposite of the track's own value.
+    List<String> opposingSources =
         attributes.view().conflicts().stream()
-            .filter(conflict -> Boolean.TRUE.equals(conflict.description().exercise()))
+            .filter(
+                conflict ->
+                    Objects.equals(conflict.description().exercise(), !attributes.isExercise()))
             .map(Conflict::source)
             .toList();
     return attributes.isAlert()
-        ? attributes.alerts().stream().map(Alert::source).allMatch(exerciseSources::contains)
-        : exerciseSources.contains(attributes.getSourceName());
+        ? attributes.alerts().stream()
+            .allMatch(alert -> attributes.isExercise() != opposingSources.contains(alert.source()))
+        : attributes.isExercise() || opposingSources.contains(attributes.getSourceName());
   }
 }

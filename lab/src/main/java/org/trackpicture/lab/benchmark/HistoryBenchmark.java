@@ -71,7 +71,7 @@ public final class HistoryBenchmark {
       updateCount += steps.size();
       long startNanos = threads.getCurrentThreadCpuTime();
       recorder.onSteps(steps, millis);
-      recorder.onCycleEnd(millis, false, () -> List.copyOf(liveTracksById.values()));
+      recorder.onCycleEnd(millis, false, false, () -> List.copyOf(liveTracksById.values()));
       if (millis % WRITE_INTERVAL_MILLIS == 0) {
         archive.runPeriodicWrite();
       }

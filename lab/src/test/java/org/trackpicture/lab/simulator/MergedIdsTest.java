@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +124,25 @@ class MergedIdsTest {
 
     assertThat(result.firstDecidedAtMillis()).isEqualTo(first.decidedAtMillis());
     assertThat(getAttributes(isFirstMerged ? aliasId : primaryId).operatorLabel()).isEqualTo("NEW");
+  }
+
+  @Test
+  void repetitionForAnAliasInItsPrimarysShardGetsTheFirstResult() {
+    aliasId = addId(script.workload.getTrackId(1, 101));
+    reportBoth(AIRCRAFT);
+    mergeTracks();
+    Supplier<Request> createAttempt =
+        () ->
+            new Request.Amendment(
+                aliasId, 7, script.workload.createOrigin(), 1, false, null, true, "X");
+    Result.Saved first = (Result.Saved) submitRequest(createAttempt.get());
+
+    assertThat(submitRequest(createAttempt.get()))
+        .isInstanceOfSatisfying(
+            Result.Saved.class,
+            saved ->
+                assertThat(List.of(saved.version(), saved.primaryId()))
+                    .isEqualTo(List.of(first.version(), primaryId)));
   }
 
   @ParameterizedTest
@@ -551,12 +571,17 @@ class MergedIdsTest {
     submitDecision(innerId, aliasId);
     submitDecision(aliasId, primaryId);
     submitRequest(createReport(primaryId, AIRCRAFT, LATITUDE + 200));
+    long droppedAtMillis =
+        cluster.settings.precision().toMillis(getTrack(aliasId).observation().time());
     submitDecision(innerId, "");
 
     submitAhead(createDecision(aliasId, ""));
     script.runUntil("the alias returns", () -> !getTrack(aliasId).dropped());
 
     assertThat(getTrack(aliasId).observation().latitude()).isEqualTo(LATITUDE);
+    assertThat(getAttributes(aliasId).revivedAtMillis())
+        .as("the time by which a reader of another post accepts the return")
+        .isGreaterThanOrEqualTo(droppedAtMillis);
   }
 
   @ParameterizedTest

@@ -1,6 +1,8 @@
 package org.trackpicture.server.api;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.FormerMarkings;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
@@ -17,6 +19,10 @@ import org.trackpicture.server.metrics.AlarmMonitor;
 final class BinaryStreamEncoder implements StreamEncoder {
   private static final int POSITION_UNITS_PER_DEGREE = 10_000_000;
   private static final int MAX_TEXT_BYTES = 255;
+  private static final int MAX_DETAILS_BYTES = 65_535;
+
+  /** A conflict or a claim has under 1,500 bytes. */
+  private static final int REDUCED_STATEMENT_COUNT = 16;
 
   private final StreamMessages messages;
   private final OutputBuffer json = new OutputBuffer();
@@ -37,11 +43,17 @@ final class BinaryStreamEncoder implements StreamEncoder {
   public void encodeUpdate(Step step, EncodingContext context, OutputBuffer output) {
     TrackState track = step.track();
     TrackState previous = step.previous();
-    boolean isMove = previous != null && track.isMoveFrom(previous);
+    Precision precision = context.settings().precision();
+    // A move can leave the period of a replaced marking.
+    boolean isMove =
+        previous != null
+            && track.isMoveFrom(previous)
+            && FormerMarkings.listApplying(track, precision)
+                .equals(FormerMarkings.listApplying(previous, precision));
     output
         .putByte(isMove ? StreamRecords.MOVE_RECORD : StreamRecords.TRACK_RECORD)
         .putLittleEndianInt(step.slot());
-    writeObservation(track.observation(), context.settings().precision(), output);
+    writeObservation(track.observation(), precision, output);
     if (isMove) {
       return;
     }
@@ -66,7 +78,7 @@ final class BinaryStreamEncoder implements StreamEncoder {
     writeText(attributes.getShownLabel(), output);
     writeText(AlarmMonitor.getPostName(context.status().roster(), track.ownerId()), output);
     if (hasDetails) {
-      writeDetails(attributes, output);
+      writeDetails(track, precision, output);
     }
   }
 
@@ -134,9 +146,13 @@ final class BinaryStreamEncoder implements StreamEncoder {
     };
   }
 
-  private static void writeDetails(Attributes attributes, OutputBuffer output) {
+  private static void writeDetails(TrackState track, Precision precision, OutputBuffer output) {
     int startIndex = output.putByte(0).putByte(0).getLength();
-    TrackDetailsJson.writeMembers(attributes, output);
+    TrackDetailsJson.writeMembers(track, precision, List.of(), Integer.MAX_VALUE, output);
+    if (output.getLength() - startIndex >= MAX_DETAILS_BYTES) {
+      output.truncateTo(startIndex);
+      TrackDetailsJson.writeMembers(track, precision, List.of(), REDUCED_STATEMENT_COUNT, output);
+    }
     if (output.getLength() > startIndex) {
       int byteCount = output.putByte('}').getLength() - startIndex;
       output.setByte(startIndex - 2, byteCount);

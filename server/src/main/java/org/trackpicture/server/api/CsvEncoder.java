@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.EncodingContext;
 import org.trackpicture.server.fanout.OutputBuffer;
@@ -47,6 +48,10 @@ public final class CsvEncoder implements StreamEncoder {
           "stale",
           "unconfirmed");
 
+  /** Only {@code alerts} has the less severe alerts, and whether an alert's order is uncertain. */
+  private static final List<String> PICTURE_COLUMNS =
+      Stream.concat(COLUMNS.stream(), Stream.of("alerts")).toList();
+
   /**
    * A spreadsheet evaluates such a cell. An apostrophe is escaped too, so a reader can undo this.
    */
@@ -78,7 +83,7 @@ public final class CsvEncoder implements StreamEncoder {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    writeRow(formatRow(COLUMNS, members), output);
+    writeRow(formatRow(PICTURE_COLUMNS, members), output);
   }
 
   /**
@@ -93,7 +98,7 @@ public final class CsvEncoder implements StreamEncoder {
   private void writeHeader(OutputBuffer output) {
     if (!hasHeader) {
       hasHeader = true;
-      writeRow(String.join(",", COLUMNS), output);
+      writeRow(String.join(",", PICTURE_COLUMNS), output);
     }
   }
 

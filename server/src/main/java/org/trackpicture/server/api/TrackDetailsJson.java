@@ -14,7 +14,9 @@ import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Markings;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.report.ReportFields;
 
@@ -40,6 +42,7 @@ final class TrackDetailsJson {
   private static final byte[] CONFLICT = encodeText(",\"conflict\":");
   private static final byte[] CONFLICTS = encodeText(",\"conflicts\":[");
   private static final byte[] CLAIMS = encodeText(",\"claims\":[");
+  private static final byte[] OMITTED_STATEMENT_COUNT = encodeText(",\"omitted_statement_count\":");
   private static final byte[] CONFLICT_START = encodeText("{\"source\":");
   private static final byte[] SOURCE = encodeText(",\"source\":");
   private static final byte[] ORIGIN = encodeText(",\"origin\":");
@@ -65,18 +68,29 @@ final class TrackDetailsJson {
 
   private TrackDetailsJson() {}
 
-  /** Writes each member that applies after a comma. */
-  static void writeMembers(Attributes attributes, OutputBuffer output) {
-    writeMembers(attributes, List.of(), output);
-  }
-
-  /** {@code unsavedAlerts} are those of a local contact that its saved track lacks. */
-  static void writeMembers(Attributes attributes, List<Alert> unsavedAlerts, OutputBuffer output) {
+  /**
+   * Writes each member that applies after a comma.
+   *
+   * @param unsavedAlerts those of a local contact that its saved track lacks
+   * @param maxStatementCount the limit for each of the conflicts, the claims and the markings, of
+   *     which the most restrictive remain
+   */
+  static void writeMembers(
+      TrackState track,
+      Precision precision,
+      List<Alert> unsavedAlerts,
+      int maxStatementCount,
+      OutputBuffer output) {
+    Attributes attributes = track.attributes();
     writeQuality(attributes.quality(), attributes.getValiditySeconds(), output);
     writeText(COT_TYPE, attributes.getShownCotType(), output);
-    Markings markings = Markings.fromAttributes(attributes);
+    Markings markings = Markings.fromTrack(track, precision);
     if (markings.isExercise()) {
       writeField(Field.EXERCISE, true, output);
+    }
+    int omittedMarkingCount = Math.max(0, markings.markings().size() - maxStatementCount);
+    if (omittedMarkingCount > 0) {
+      markings = new Markings(markings.markings().subList(0, maxStatementCount), false);
     }
     writeText(FIELD_KEYS[Field.MARKING.ordinal()], markings.formatMarkings(), output);
     for (int index = 0; index < PLAIN_FIELDS.size(); index++) {
@@ -90,8 +104,10 @@ final class TrackDetailsJson {
       output.putBytes(WITHDRAWN);
     }
     writeAmendments(attributes, output);
-    writeConflicts(attributes.getShownConflicts(), output);
-    writeStatements(CLAIMS, DisputedClaims.listClaims(attributes), output);
+    int omittedCount = omittedMarkingCount + writeConflicts(attributes, maxStatementCount, output);
+    if (omittedCount > 0) {
+      output.putBytes(OMITTED_STATEMENT_COUNT).putInteger(omittedCount);
+    }
     writeTime(DROPPED_AT, attributes.getDroppedAtMillis(), output);
     writeTime(REVIVED_AT, attributes.revivedAtMillis(), output);
     writeTime(STEPPED_BACK_AT, attributes.getSteppedBackAtMillis(), output);
@@ -204,24 +220,30 @@ final class TrackDetailsJson {
     }
   }
 
-  private static void writeConflicts(List<Conflict> conflicts, OutputBuffer output) {
-    if (conflicts.isEmpty()) {
-      return;
+  /** Returns the number of omitted conflicts and claims. */
+  private static int writeConflicts(Attributes attributes, int maxCount, OutputBuffer output) {
+    List<Conflict> conflicts = attributes.getShownConflicts();
+    if (!conflicts.isEmpty()) {
+      writeConflict(conflicts.get(0), output.putBytes(CONFLICT));
     }
-    writeConflict(conflicts.get(0), output.putBytes(CONFLICT));
-    writeStatements(CONFLICTS, conflicts, output);
+    return writeStatements(CONFLICTS, conflicts, maxCount, output)
+        + writeStatements(CLAIMS, DisputedClaims.listClaims(attributes), maxCount, output);
   }
 
-  private static void writeStatements(byte[] key, List<Conflict> statements, OutputBuffer output) {
+  /** Returns how many of {@code statements} exceed {@code maxCount}. */
+  private static int writeStatements(
+      byte[] key, List<Conflict> statements, int maxCount, OutputBuffer output) {
     if (statements.isEmpty()) {
-      return;
+      return 0;
     }
+    int count = Math.min(maxCount, statements.size());
     output.putBytes(key);
-    for (Conflict statement : statements) {
+    for (Conflict statement : statements.subList(0, count)) {
       writeConflict(statement, output);
       output.putByte(',');
     }
     output.setByte(output.getLength() - 1, ']');
+    return statements.size() - count;
   }
 
   private static void writeConflict(Conflict conflict, OutputBuffer output) {

@@ -109,7 +109,8 @@ final class TrackJson {
       output.putBytes(NO_FIX);
     }
     writeAttributes(track.attributes(), output);
-    TrackDetailsJson.writeMembers(track.attributes(), unsavedAlerts, output);
+    TrackDetailsJson.writeMembers(
+        track, context.settings().precision(), unsavedAlerts, Integer.MAX_VALUE, output);
   }
 
   /** A track that only an alert without a fix has created is at 0, 0. */

@@ -87,10 +87,11 @@ public final class ArchiveReader {
     return new ArchiveReader(intactSegments, precision, memoryCheck);
   }
 
-  /** Returns the parts of {@code period} that no segment covers, in order. */
+  /** Returns the parts of {@code period} that no segment of the whole picture covers, in order. */
   public List<Period> findGaps(Period period) {
     List<Period> recordedPeriods =
         segments.stream()
+            .filter(segment -> !segment.isPartial())
             .map(Segment::period)
             .filter(period::overlapsPeriod)
             .sorted(Comparator.comparingLong(Period::sinceMillis))
@@ -111,12 +112,12 @@ public final class ArchiveReader {
 
   /**
    * Passes on the live tracks at {@code atMillis}, or returns false if that time has no readable
-   * record. It holds only a part of the picture at a time.
+   * record of all shards. It holds only a part of the picture at a time.
    */
   public boolean readPicture(long atMillis, Consumer<TrackState> handler) {
     Optional<Segment> found =
         excludeDamage(null, new Period(atMillis, atMillis)).segments.stream()
-            .filter(segment -> segment.period().containsTime(atMillis))
+            .filter(segment -> !segment.isPartial() && segment.period().containsTime(atMillis))
             .reduce((earlier, later) -> later);
     for (int part = 0; part < PICTURE_PART_COUNT && found.isPresent(); part++) {
       readPicturePart(found.get(), atMillis, part).stream()
@@ -152,10 +153,10 @@ public final class ArchiveReader {
     long recordedUntilMillis = Long.MIN_VALUE;
     for (Segment segment : segments) {
       boolean isAfterGap = segment.period().sinceMillis() != recordedUntilMillis;
-      recordedUntilMillis = segment.period().untilMillis();
+      recordedUntilMillis = segment.isPartial() ? Long.MIN_VALUE : segment.period().untilMillis();
       if (period.overlapsPeriod(segment.period())) {
         try (SegmentReader reader = new SegmentReader(segment, precision, trackId, memoryCheck)) {
-          scan.readSegment(reader, isAfterGap);
+          scan.readSegment(reader, isAfterGap, segment.isPartial());
         } catch (IOException | MalformedDataException exception) {
           throw new IncompleteReadException(segment, exception);
         }

@@ -32,12 +32,14 @@ final class RecordingQueue implements PictureRecorder {
   private static final int MIN_TRACK_COUNT = 10_000;
 
   /** The steps of {@code period}. A batch with a {@code picture} starts a segment with it. */
-  record Batch(@Nullable List<TrackState> picture, ShownStates steps, Period period) {}
+  record Batch(
+      @Nullable List<TrackState> picture, ShownStates steps, Period period, boolean isPartial) {}
 
   private final List<Batch> closedBatches = new ArrayList<>();
   private @Nullable List<TrackState> picture;
   private ShownStates steps = new ShownStates();
   private boolean isRecording;
+  private boolean isSegmentPartial;
   private boolean mayStart;
   private int queuedStepCount;
   private int trackCount;
@@ -68,12 +70,17 @@ final class RecordingQueue implements PictureRecorder {
 
   @Override
   public synchronized void onCycleEnd(
-      long nowMillis, boolean isRecovering, Supplier<List<TrackState>> liveTracks) {
+      long nowMillis,
+      boolean isRecovering,
+      boolean isPartial,
+      Supplier<List<TrackState>> liveTracks) {
     if (isRecovering) {
       stopRecording();
     }
     if (advanceTime(nowMillis)) {
-      if (remainingStepCount > 0 && lastMillis - segmentSinceMillis < SEGMENT_MILLIS) {
+      if (remainingStepCount > 0
+          && lastMillis - segmentSinceMillis < SEGMENT_MILLIS
+          && isPartial == isSegmentPartial) {
         return;
       }
       boolean hasWriterCaughtUp = closedBatches.isEmpty() && picture == null;
@@ -86,6 +93,7 @@ final class RecordingQueue implements PictureRecorder {
       picture = liveTracks.get();
       trackCount = picture.size();
       remainingStepCount = STEPS_PER_TRACK * Math.max(MIN_TRACK_COUNT, trackCount);
+      isSegmentPartial = isPartial;
       segmentSinceMillis = lastMillis;
       batchSinceMillis = lastMillis;
       isRecording = true;
@@ -145,7 +153,8 @@ final class RecordingQueue implements PictureRecorder {
   }
 
   private void closeBatch() {
-    closedBatches.add(new Batch(picture, steps, new Period(batchSinceMillis, lastMillis)));
+    closedBatches.add(
+        new Batch(picture, steps, new Period(batchSinceMillis, lastMillis), isSegmentPartial));
     picture = null;
     steps = new ShownStates();
     batchSinceMillis = lastMillis;

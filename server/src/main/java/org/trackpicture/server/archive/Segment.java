@@ -7,6 +7,14 @@ import java.nio.file.Path;
  * The next segment starts at exactly its end, unless recording was interrupted.
  */
 record Segment(Path file, Period period, long byteCount) {
+  /** A build that does not know this suffix ignores the file, and so reports a gap. */
+  static final String PARTIAL_SUFFIX = "-partial";
+
+  /** Returns whether the post withheld a shard, so that an absent track need not have ended. */
+  boolean isPartial() {
+    return file.toString().endsWith(PARTIAL_SUFFIX);
+  }
+
   long getDurationMillis() {
     return period.untilMillis() - period.sinceMillis();
   }

@@ -43,8 +43,9 @@ final class SegmentStore {
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.toList()) {
         String name = String.valueOf(file.getFileName());
-        if (name.matches("[0-9]{12}\\" + SUFFIX)) {
-          nextFileNumber = Math.max(nextFileNumber, Long.parseLong(name.replace(SUFFIX, "")) + 1);
+        if (name.matches("[0-9]{12}\\" + SUFFIX + "(" + Segment.PARTIAL_SUFFIX + ")?")) {
+          nextFileNumber =
+              Math.max(nextFileNumber, Long.parseLong(name.substring(0, name.indexOf(SUFFIX))) + 1);
           Segment segment = SegmentReader.inspectFile(file);
           if (segment == null) {
             Files.delete(file);
@@ -80,12 +81,17 @@ final class SegmentStore {
   }
 
   /** After an exception, the caller must end the segment. */
-  void appendChunk(ByteBuffer chunk, Period period) throws IOException {
+  void appendChunk(ByteBuffer chunk, Period period, boolean isPartial) throws IOException {
     reserveSpace(chunk.remaining());
     Segment segment = openSegment;
     if (segment == null) {
       SecretFiles.createDirectory(directory);
-      String name = String.format(Locale.ROOT, "%012d%s", nextFileNumber++, SUFFIX);
+      String name =
+          String.format(
+              Locale.ROOT,
+              "%012d%s",
+              nextFileNumber++,
+              isPartial ? SUFFIX + Segment.PARTIAL_SUFFIX : SUFFIX);
       segment = new Segment(Files.createFile(directory.resolve(name)), period, 0);
     }
     try (FileChannel channel = FileChannel.open(segment.file(), StandardOpenOption.APPEND)) {

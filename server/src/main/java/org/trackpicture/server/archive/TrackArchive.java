@@ -167,9 +167,12 @@ public final class TrackArchive implements AutoCloseable {
       ShownStates states = new ShownStates();
       picture.forEach(track -> states.addState(track, sinceMillis));
       Period period = new Period(sinceMillis, sinceMillis);
-      store.appendChunk(encoder.encodeChunk(states, period, true), period);
+      store.appendChunk(encoder.encodeChunk(states, period, true), period, batch.isPartial());
     }
-    store.appendChunk(encoder.encodeChunk(batch.steps(), batch.period(), false), batch.period());
+    store.appendChunk(
+        encoder.encodeChunk(batch.steps(), batch.period(), false),
+        batch.period(),
+        batch.isPartial());
     writtenUntilMillis = batch.period().untilMillis();
     if (hasFailed) {
       hasFailed = false;

@@ -26,16 +26,18 @@ final class VersionScan {
     this.handler = handler;
   }
 
-  void readSegment(SegmentReader reader, boolean isAfterGap) throws IOException {
+  void readSegment(SegmentReader reader, boolean isAfterGap, boolean isPartial) throws IOException {
     ChunkHeader header = reader.skipChunks(period.sinceMillis(), this::recordDrop);
     if (header != null && reader.getOffset() == 0) {
       List<ShownState> picture = reader.readChunk(header);
       if (isAfterGap) {
-        handleChangesInGap(picture, header.period().sinceMillis());
+        handleChangesInGap(picture, header.period().sinceMillis(), isPartial);
       }
       header = reader.peekHeader();
     }
-    liveTracksById.clear();
+    if (!isPartial) {
+      liveTracksById.clear();
+    }
     reader.getLiveTracks().forEach(track -> liveTracksById.put(track.id(), track));
     while (header != null && header.period().sinceMillis() <= period.untilMillis()) {
       reader.readChunk(header).forEach(state -> handleState(state, false));
@@ -44,7 +46,8 @@ final class VersionScan {
   }
 
   /** No segment has the tombstone of a track that ended in the gap, so its last version ends it. */
-  private void handleChangesInGap(List<ShownState> picture, long resumedAtMillis) {
+  private void handleChangesInGap(
+      List<ShownState> picture, long resumedAtMillis, boolean isPartial) {
     Map<String, TrackState> endedTracksById = new HashMap<>(liveTracksById);
     for (ShownState state : picture) {
       TrackState previous = endedTracksById.remove(state.track().id());
@@ -52,7 +55,7 @@ final class VersionScan {
         handleState(state, true);
       }
     }
-    if (period.containsTime(resumedAtMillis)) {
+    if (!isPartial && period.containsTime(resumedAtMillis)) {
       for (TrackState last : endedTracksById.values()) {
         handler.handleVersion(
             new Step(0, last.withDropped(true), last.version() - 1, last), resumedAtMillis, true);
@@ -67,7 +70,8 @@ final class VersionScan {
     long previousVersion =
         previous != null ? previous.version() : dropVersionsById.getOrDefault(track.id(), 0L);
     recordDrop(track);
-    if (period.containsTime(state.shownAtMillis())) {
+    // A shard that was withheld returns with the versions from before the restart.
+    if (track.version() != previousVersion && period.containsTime(state.shownAtMillis())) {
       handler.handleVersion(
           new Step(0, track, previousVersion, previous), state.shownAtMillis(), isAfterGap);
     }

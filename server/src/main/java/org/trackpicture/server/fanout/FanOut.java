@@ -357,6 +357,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
       recorder.onCycleEnd(
           context.nowMillis(),
           context.status().state() == PostStatus.State.RECOVERING,
+          context.status().picture().shards().stream().anyMatch(PictureStatus.Shard::withheld),
           livePicture::getLiveTracks);
     }
   }

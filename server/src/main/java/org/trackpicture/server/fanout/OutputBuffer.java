@@ -135,6 +135,10 @@ public final class OutputBuffer {
     return length;
   }
 
+  public void truncateTo(int newLength) {
+    length = Math.min(length, newLength);
+  }
+
   public void clear() {
     length = 0;
   }

@@ -9,6 +9,14 @@ public interface PictureRecorder {
   /** {@code steps} is valid only during the call. */
   void onSteps(List<Step> steps, long nowMillis);
 
-  /** Follows the steps of each cycle. {@code liveTracks} copies the picture during the call. */
-  void onCycleEnd(long nowMillis, boolean isRecovering, Supplier<List<TrackState>> liveTracks);
+  /**
+   * Follows the steps of each cycle. {@code liveTracks} copies the picture during the call.
+   *
+   * @param isPartial whether the picture lacks a shard that has not caught up
+   */
+  void onCycleEnd(
+      long nowMillis,
+      boolean isRecovering,
+      boolean isPartial,
+      Supplier<List<TrackState>> liveTracks);
 }

@@ -72,7 +72,7 @@ record CotTrackEvent(TrackState track, Precision precision) {
       String uid, String type, long timeMillis, long startMillis, long staleMillis) {
     StringBuilder xml = CotXml.startEvent(uid, type, timeMillis, startMillis, staleMillis);
     xml.setLength(xml.length() - ">".length());
-    appendMarkings(xml, Markings.fromAttributes(track.attributes()));
+    appendMarkings(xml, Markings.fromTrack(track, precision));
     appendPoint(xml.append('>'));
     return xml.append("<detail>");
   }
@@ -114,7 +114,7 @@ record CotTrackEvent(TrackState track, Precision precision) {
 
   /** ATAK displays no attribute of an event, and keeps a remark until another replaces it. */
   private List<String> listRemarks(@Nullable Alert alert, List<String> notes) {
-    Markings markings = Markings.fromAttributes(track.attributes());
+    Markings markings = Markings.fromTrack(track, precision);
     List<String> remarks = new ArrayList<>();
     if (!markings.markings().isEmpty()) {
       remarks.add("[" + markings.formatMarkings() + "]");

@@ -209,6 +209,15 @@ class TrackDetailsApiTest extends ApiFixture {
   }
 
   @Test
+  void csvPictureHasEveryAlert() throws Exception {
+    submitReports(formatReport("a", 200, 1, "\"cot_type\":\"b-a-o-tbl\""));
+    submitReports(formatReport("a", 100, 1, "\"cot_type\":\"b-r-f-h-c\""));
+
+    assertThat(sendGet("/v1/tracks", "Accept", MediaTypes.CSV).text())
+        .contains(",alerts\r\n", "emergency", "evacuation");
+  }
+
+  @Test
   void csvExportKeepsTextFromBeingEvaluated() throws Exception {
     assertThat(sendGet("/v1/tracks", "Accept", MediaTypes.CSV).text().lines())
         .singleElement()
@@ -220,7 +229,7 @@ class TrackDetailsApiTest extends ApiFixture {
           .containsExactly(
               """
               "'-a",2027-01-15T07:59:59.900Z,54.3,-0.0001,,,,"air","unknown",\
-              "'=SUM(1,""ż"")",,,,,,,,,,,,,,,1,false,""");
+              "'=SUM(1,""ż"")",,,,,,,,,,,,,,,1,false,,""");
     }
   }
 

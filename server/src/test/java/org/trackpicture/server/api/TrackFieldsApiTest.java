@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -30,7 +31,10 @@ import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.server.fanout.EncodingContext;
 import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.server.fanout.OutputBuffer;
+import org.trackpicture.server.fanout.Step;
 
 /** The members that format 4 adds to tracks and drops. */
 class TrackFieldsApiTest extends ApiFixture {
@@ -58,6 +62,21 @@ class TrackFieldsApiTest extends ApiFixture {
         .hasToString(
             "[{\"source\":\"observer\",\"affiliation\":\"friend\"},{\"source\":\"relay\",\"exercise\":false}]");
     assertThat(track.get("conflict")).isEqualTo(track.at("/conflicts/0"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"simulator, true", "beacon, false"})
+  void alertOfAnExerciseTrackIsRealIfItsSourceIs(String source, boolean isExercise)
+      throws Exception {
+    Description simulated = Description.NONE.withValue(Field.EXERCISE, true);
+    Description alert =
+        new Description(null, null, null, "b-a-o-tbl").withValue(Field.EXERCISE, isExercise);
+    JsonNode track =
+        publishTrack(
+            createReport("simulator", simulated, 0),
+            createReport("beacon", Description.NONE.withValue(Field.EXERCISE, false), 1),
+            createReport(source, alert, 2));
+    assertThat(track.path("exercise").asBoolean()).isEqualTo(isExercise);
   }
 
   @Test
@@ -239,6 +258,32 @@ class TrackFieldsApiTest extends ApiFixture {
       assertThat(drop.getDouble(13)).isEqualTo((double) NOW_MILLIS);
       assertThat((int) drop.get(21)).isEqualTo(StreamRecords.EXPIRED_FLAG);
     }
+  }
+
+  @Test
+  void detailsThatExceedTheirLengthFieldOmitStatements() throws Exception {
+    Request[] reports = new Request[68];
+    for (int index = 0; index < reports.length; index++) {
+      String text = index + "\"".repeat(125);
+      Description description = Description.NONE;
+      for (Field field : List.of(Field.LABEL, Field.MARKING, Field.TEAM, Field.ROLE)) {
+        description = description.withValue(field, text);
+      }
+      reports[index] = createReport("sensor" + index, description, index);
+    }
+    OutputBuffer output = new OutputBuffer();
+
+    new BinaryStreamEncoder(new StreamMessages(null), Subprotocol.V3)
+        .encodeUpdate(
+            new Step(0, FakePost.joinRequests(null, reports), 0, null),
+            new EncodingContext(FakePost.SETTINGS, post.getStatus(), NOW_MILLIS, false),
+            output);
+
+    String record = new String(output.copyToArray(), StandardCharsets.ISO_8859_1);
+    int startIndex = record.indexOf("{\"marking\"");
+    assertThat(record.charAt(startIndex - 2) + 256 * record.charAt(startIndex - 1))
+        .isEqualTo(record.length() - startIndex);
+    assertThat(record).contains("\"conflicts\":", "\"omitted_statement_count\":");
   }
 
   private static Request.Report createReport(

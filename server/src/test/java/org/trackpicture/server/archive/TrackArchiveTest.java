@@ -35,6 +35,7 @@ class TrackArchiveTest {
   private final Map<String, TrackState> tracksById = new HashMap<>();
   private long nowMillis = START_MILLIS;
   private boolean isRecovering;
+  private boolean isPartial;
   private TrackArchive archive;
 
   @AfterEach
@@ -146,6 +147,33 @@ class TrackArchiveTest {
     assertThat(describeVersions("a")).containsExactly("1", "4 compacted gap", "6 compacted", "7");
     assertThat(findGaps()).containsExactly(new Period(START_MILLIS + 1_001, START_MILLIS + 5_999));
     assertThat(readPicture(START_MILLIS + 3_000)).isEmpty();
+  }
+
+  @Test
+  void withheldShardIsAGapAndEndsNoTrack() {
+    startArchive(LARGE_LIMITS);
+    List.of("a", "kept", "ended").forEach(this::recordSecond);
+    archive.close();
+    tracksById.keySet().retainAll(List.of("a"));
+    nowMillis += 1_000;
+    isPartial = true;
+    startArchive(LARGE_LIMITS);
+    recordSecond("a");
+
+    assertThat(describeVersions("a")).containsExactly("1", "2");
+    assertThat(describeVersions("kept")).containsExactly("1");
+    assertThat(readPicture(nowMillis)).isEmpty();
+
+    isPartial = false;
+    recordSecond("kept");
+    recordSecond("a");
+    archive.close();
+    startArchive(LARGE_LIMITS);
+
+    assertThat(describeVersions("a")).containsExactly("1", "2", "3");
+    assertThat(describeVersions("kept")).containsExactly("1");
+    assertThat(describeVersions("ended")).containsExactly("1", "1 dropped gap");
+    assertThat(findGaps()).containsExactly(new Period(START_MILLIS + 3_001, START_MILLIS + 5_999));
   }
 
   @Test
@@ -354,7 +382,7 @@ class TrackArchiveTest {
   }
 
   private void endCycle() {
-    archive.getRecorder().onCycleEnd(nowMillis, isRecovering, this::getLiveTracks);
+    archive.getRecorder().onCycleEnd(nowMillis, isRecovering, isPartial, this::getLiveTracks);
   }
 
   private boolean isLive(String trackId) {
