@@ -24,7 +24,8 @@ A second separation raised the origin, and so would have extended the interval. 
 `FormerMerges` now keeps each such period for an expiry time, as a separated merge whose primary names no track. A new component of `TrackFacts` was rejected: transfers, exports, recoveries and
 the limit of 32 merges already handle this form. `MergedIdsTest.lateDecisionsReachTheIdsOfTheirTimeAfterAFurtherChange` shows it, and `TrackModel` no longer forgets a merge.
 
-**Limit.** A sensor's stale mark is not copied.
+**Stale marks (REC8).** An independent check of a record of requests found that a sensor's late stale mark left its own emergency at the separated alias. It is now copied as a cancellation, as within a
+merged track (`MergedIdsTest.lateStaleMarkEndsItsSensorsAlertAtASeparatedAlias`).
 
 **Tests.** `MergedIdsTest.amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth`, `cancellationThatArrivesAfterTheSeparationEndsTheAlertOfTheAlias` and
 `lateAmendmentFromBetweenTwoSeparationsLeavesTheOtherId`. `TrackModel` now keeps the former merges, so `TrackModelTest` compares chains too.

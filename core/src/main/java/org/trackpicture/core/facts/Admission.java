@@ -53,6 +53,10 @@ final class Admission {
     return batch.clusterVersion < ClusterVersions.V8;
   }
 
+  @Nullable Position findDuePosition(TrackState held, String source) {
+    return idPositions.findDuePosition(held, source, isLegacy());
+  }
+
   /** Returns the report that carries the position of {@code request}, or null if it has none. */
   Request.@Nullable Report findReport(Request request, long nowMillis) {
     if (request instanceof Request.Report report) {
@@ -137,6 +141,14 @@ final class Admission {
         RequestFacts.createFacts(rounded, settings).withPosition(verdict.position());
     if (isLegacy()) {
       stated = LegacyRules.convertFacts(stated);
+    } else if (request instanceof Request.Report report
+        && IdReuse.isClientsStart(report)
+        && verdict.outcome() != Outcome.STARTS_TRACK) {
+      // Earlier reports can still arrive, and would make a repetition look like a reuse.
+      long startMillis = precision.toMillis(report.observation().time());
+      if (!IdReuse.hasStarted(heldFacts, startMillis)) {
+        stated = stated.joinEvent(IdReuse.createStartMark(report.source(), startMillis));
+      }
     }
     if (held == null) {
       return new Admitted(stated, false);
@@ -314,7 +326,7 @@ final class Admission {
             : null;
     TrackFacts reused =
         IdReuse.reuseOwnId(
-            heldFacts, client, nowMillis, isOvertaken ? startMillis : Long.MAX_VALUE);
+            heldFacts, client, nowMillis, isOvertaken ? startMillis : Long.MAX_VALUE, startsTrack ? startMillis : Long.MAX_VALUE);
     return ending
         .joinFacts(reused.withPosition(null))
         .joinFacts(startsTrack ? IdReuse.createEnding(client, startMillis - 1) : TrackFacts.NONE)

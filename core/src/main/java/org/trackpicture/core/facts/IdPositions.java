@@ -1,5 +1,7 @@
 package org.trackpicture.core.facts;
 
+import java.util.Objects;
+import java.util.List;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -13,8 +15,9 @@ import org.trackpicture.core.track.TrackState;
 
 /**
  * Keeps the latest position of each id of a merged track, for the end of the merge. A position that
- * has moved the track is stored when another id replaces it. Storing the others would double the
- * cost of their reports, so the owner keeps them in memory and stores one per interval.
+ * has moved the track is stored when another id replaces it. Each other one is stored with its report.
+ * Under cluster version 7, and while versions carry the positions, the owner keeps those in memory
+ * and stores one per interval.
  */
 final class IdPositions {
   private static final long MAX_STORE_INTERVAL_MILLIS = 60_000;
@@ -22,10 +25,16 @@ final class IdPositions {
   private static final class Entry {
     private Position latest;
     private Position stored;
+    private boolean isLatestStored;
 
     Entry(Position latest) {
       this.latest = latest;
       stored = latest;
+    }
+
+    void markStored() {
+      stored = latest;
+      isLatestStored = true;
     }
   }
 
@@ -66,23 +75,42 @@ final class IdPositions {
         && (isPlausible
             || areConsistent(entry.latest, position, held.attributes().domain(), settings))) {
       entry.latest = position;
+      entry.isLatestStored = false;
     }
   }
 
-  /** Returns whether the position that {@code source} has last added is due to be stored. */
-  boolean isStoreDue(String trackId, String source) {
-    Entry entry =
-        entriesByTrack.isEmpty()
-            ? null
-            : entriesByTrack.getOrDefault(trackId, Map.of()).get(Scope.getAliasId(source));
-    if (entry == null) {
-      return false;
+  /** Returns the last added position of the id of {@code source} if it is due to be stored, or null. */
+  @Nullable Position findDuePosition(TrackState held, String source, boolean isLegacy) {
+    Entry entry = findEntry(held.id(), source);
+    if (entry == null || entry.isLatestStored) {
+      return null;
     }
     long ageMillis =
         settings
             .precision()
             .toMillis(entry.latest.observation().time() - entry.stored.observation().time());
-    return ageMillis > Math.min(MAX_STORE_INTERVAL_MILLIS, settings.getSupportTimeoutMillis());
+    return !(isLegacy || movesFacts(held.attributes().getMerges()))
+            || ageMillis > Math.min(MAX_STORE_INTERVAL_MILLIS, settings.getSupportTimeoutMillis())
+        ? entry.latest
+        : null;
+  }
+
+  void markStored(String trackId, String source) {
+    Objects.requireNonNull(findEntry(trackId, source)).markStored();
+  }
+
+  private @Nullable Entry findEntry(String trackId, String source) {
+    return entriesByTrack.isEmpty()
+        ? null
+        : entriesByTrack.getOrDefault(trackId, Map.of()).get(Scope.getAliasId(source));
+  }
+
+  static List<Position> listStored(TrackFacts facts) {
+    return facts.merges().stream()
+        .flatMap(merge -> Stream.of(merge.primaryPosition(), merge.aliasPosition()))
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
   }
 
   /** Returns whether one object of {@code domain} can be at both positions. */
@@ -104,7 +132,7 @@ final class IdPositions {
     entriesByTrack
         .getOrDefault(trackId, Map.of())
         .values()
-        .forEach(entry -> entry.stored = entry.latest);
+        .forEach(Entry::markStored);
     return peekPositions(trackId, facts);
   }
 
@@ -209,16 +237,18 @@ final class IdPositions {
 
   /** A version carries the stored positions only while facts move to another track. */
   static TrackFacts selectCarried(TrackFacts facts) {
-    boolean movesFacts =
-        facts.merges().stream()
-            .anyMatch(
-                merge ->
-                    merge.aliasId().isEmpty()
-                        ? merge.isActive()
-                        : merge.phase() == MergeState.Phase.SEPARATING);
-    return movesFacts || facts.merges().isEmpty()
+    return movesFacts(facts.merges()) || facts.merges().isEmpty()
         ? facts
         : facts.withMerges(
             facts.merges().stream().map(merge -> merge.withPositions(null, null)).toList());
+  }
+
+  private static boolean movesFacts(List<MergeState> merges) {
+    return merges.stream()
+        .anyMatch(
+            merge ->
+                merge.aliasId().isEmpty()
+                    ? merge.isActive()
+                    : merge.phase() == MergeState.Phase.SEPARATING);
   }
 }

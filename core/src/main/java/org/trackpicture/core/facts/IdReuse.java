@@ -1,5 +1,6 @@
 package org.trackpicture.core.facts;
 
+import org.trackpicture.core.track.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -29,6 +30,33 @@ final class IdReuse {
         ? ending
         : ending.joinEvent(
             Event.createRemoval(key, client, new Event.Receipts(endedAtMillis, 0), endedAtMillis));
+  }
+
+  /** Returns the record of a client's new track that has found nothing to end. */
+  static Event createStartMark(String client, long startMillis) {
+    Event.Key key =
+        new Event.Key(
+            Scope.OWN, Event.Type.DROP, null, startMillis - 1, Event.Reach.NO_ALERTS.ordinal());
+    return Event.createRemoval(key, client, new Event.Receipts(startMillis - 1, 0), 0);
+  }
+
+  /** Returns whether a client has declared a new track at {@code startMillis}. A sensor's drop has the same key as an ending. */
+  static boolean hasStarted(TrackFacts facts, long startMillis) {
+    return facts.events().stream()
+        .map(Event::key)
+        .filter(key -> key.type() == Event.Type.DROP && key.scope().equals(Scope.OWN))
+        .filter(key -> key.statedAtMillis() == startMillis - 1)
+        .anyMatch(
+            key ->
+                key.contentHash() == Event.Reach.NO_ALERTS.ordinal()
+                    || facts.drops().stream()
+                        .noneMatch(drop -> drop.origin().decidedAtMillis() == startMillis - 1));
+  }
+
+  static boolean isClientsStart(Request.Report report) {
+    return report.quality().startsTrack()
+        && !report.receipt().isFromFeed()
+        && Scope.ofSource(report.source()).equals(Scope.OWN);
   }
 
   /** Returns the time up to which the facts of {@code trackId} are an earlier object's, or 0. */
@@ -65,9 +93,10 @@ final class IdReuse {
    *
    * @param client the source that has declared this, or null for a feed or the owner
    * @param maxReceivedMillis the last time of receipt of an alert of the earlier object
+   * @param startMillis the stated start of the new object
    */
   static TrackFacts reuseOwnId(
-      TrackFacts held, @Nullable String client, long nowMillis, long maxReceivedMillis) {
+      TrackFacts held, @Nullable String client, long nowMillis, long maxReceivedMillis, long startMillis) {
     String declarer = client == null ? "" : CLIENT;
     String heirId =
         held.merges().stream()
@@ -79,14 +108,14 @@ final class IdReuse {
     // on.
     TrackFacts facts =
         MergedFacts.findPrimaryId(held) != null
-            ? releaseId(expireAlerts(held, "", Long.MAX_VALUE), "")
+            ? releaseId(expireAlerts(held, isAlertOf("", Long.MAX_VALUE, startMillis)), "")
                 .withAmendments(SharedDecisions.copyToAliases(held).amendments())
             : releaseId(
-                removeAlerts(held, "", heirId, new Origin(declarer, maxReceivedMillis)), "");
+                removeAlerts(held, "", heirId, new Origin(declarer, maxReceivedMillis), startMillis), "");
     // An importer's amendments of this object follow the other ids, unlike those of earlier ones.
-    long startMillis = FederatedFacts.getObjectStartMillis(held, Scope.OWN);
-    if (startMillis != 0 && held.merges().stream().anyMatch(MergeState::holdsFacts)) {
-      facts = facts.joinDrop(new Drop(Scope.OWN, false, 0, Origin.NONE, false, null, startMillis));
+    long formerStartMillis = FederatedFacts.getObjectStartMillis(held, Scope.OWN);
+    if (formerStartMillis != 0 && held.merges().stream().anyMatch(MergeState::holdsFacts)) {
+      facts = facts.joinDrop(new Drop(Scope.OWN, false, 0, Origin.NONE, false, null, formerStartMillis));
     }
     for (MergeState merge : MergeRules.getOwnMerges(held).toList()) {
       // The origin outranks every decision about the earlier object.
@@ -107,10 +136,23 @@ final class IdReuse {
     return facts;
   }
 
-  /** Returns the facts of a primary that learns of the reuse that has {@code ended} a merge. */
-  static TrackFacts reuseAliasId(TrackFacts held, MergeState ended) {
+  /** Returns what tells the primary of an ended {@code merge} when the alias's new object began. */
+  static TrackFacts selectEnding(TrackFacts alias, MergeState merge) {
+    long endedAtMillis = getEndedAtMillis(alias, "");
+    return merge.phase() == Phase.SEPARATING
+            && merge.origin().operator().equals(CLIENT) && endedAtMillis != 0
+        ? createEnding(null, endedAtMillis)
+        : TrackFacts.NONE;
+  }
+
+  /** Returns the facts of a primary that learns of the reuse with which {@code step} ends a merge. */
+  static TrackFacts reuseAliasId(TrackFacts held, Request.MergeStep step) {
+    MergeState ended = step.merge();
     String aliasId = ended.aliasId();
-    return releaseId(removeAlerts(held, aliasId, ended.primaryId(), ended.origin()), aliasId);
+    long endedAtMillis = getEndedAtMillis(step.facts(), aliasId);
+    long startMillis = endedAtMillis == 0 ? Long.MAX_VALUE : endedAtMillis + 1;
+    return releaseId(
+        removeAlerts(held, aliasId, ended.primaryId(), ended.origin(), startMillis), aliasId);
   }
 
   /**
@@ -146,8 +188,9 @@ final class IdReuse {
    * continues the earlier object. Without an heir they stay.
    */
   private static TrackFacts removeAlerts(
-      TrackFacts facts, String trackId, @Nullable String heirId, Origin reuse) {
-    TrackFacts removed = expireAlerts(facts, trackId, reuse.decidedAtMillis());
+      TrackFacts facts, String trackId, @Nullable String heirId, Origin reuse, long startMillis) {
+    Predicate<Event> isEarlier = isAlertOf(trackId, reuse.decidedAtMillis(), startMillis);
+    TrackFacts removed = expireAlerts(facts, isEarlier);
     if (reuse.operator().equals(CLIENT)) {
       return removed;
     }
@@ -155,7 +198,7 @@ final class IdReuse {
       return facts;
     }
     for (Event alert : new AlertOrder(facts).getLiveAlerts()) {
-      if (isAlertOf(trackId, reuse.decidedAtMillis()).test(alert)) {
+      if (isEarlier.test(alert)) {
         // No earlier removal of the heir's alerts has concerned this one.
         long receivedAtMillis =
             Math.max(
@@ -167,16 +210,17 @@ final class IdReuse {
     return removed;
   }
 
-  private static TrackFacts expireAlerts(TrackFacts facts, String trackId, long maxReceivedMillis) {
-    return facts.mapEvents(
-        event -> isAlertOf(trackId, maxReceivedMillis).test(event) ? event.toExpired() : event);
+  private static TrackFacts expireAlerts(TrackFacts facts, Predicate<Event> filter) {
+    return facts.mapEvents(event -> filter.test(event) ? event.toExpired() : event);
   }
 
-  private static Predicate<Event> isAlertOf(String trackId, long maxReceivedMillis) {
+  /** An alert that was both stated and received from {@code startMillis} on is the new object's. */
+  private static Predicate<Event> isAlertOf(String trackId, long maxReceivedMillis, long startMillis) {
     return event ->
         event.isAlert()
             && event.key().scope().equals(new Scope("", trackId))
-            && event.receipts().firstMillis() <= maxReceivedMillis;
+            && event.receipts().firstMillis() <= maxReceivedMillis
+&& Math.min(event.getStatedAtMillis(), event.receipts().firstMillis()) < startMillis;
   }
 
   /** Removes the claims about earlier objects, which would give their sources seniority. */

@@ -1,5 +1,7 @@
 package org.trackpicture.core.facts;
 
+import org.trackpicture.core.facts.ShardRecord.IdPosition;
+import org.trackpicture.core.track.Quality;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -103,6 +105,37 @@ public final class MemberState {
     return findHiddenId(idHash).equals(change.trackId()) ? change.withIdHash(idHash) : change;
   }
 
+  /** Returns the record that adds {@code position} to {@code facts}, which have its source. */
+  IdPosition createIdPosition(String trackId, TrackFacts facts, Position position) {
+    int idHash = hashId(trackId);
+    boolean isHashed = findHiddenId(idHash).equals(trackId);
+    Quality quality = position.quality().toStoredForm();
+    return new IdPosition(
+        isHashed ? "" : trackId,
+        isHashed ? idHash : 0,
+        facts.sources().indexOf(Objects.requireNonNull(facts.findSource(position.source()))),
+        position.observation(),
+        quality.equals(getStoredQuality(facts, position.source())) ? null : quality);
+  }
+
+  static StoredFacts storePosition(@Nullable StoredFacts hidden, TrackState version, IdPosition change) {
+    StoredFacts base = Objects.requireNonNullElse(hidden, version.attributes().facts());
+    TrackFacts facts = base.facts();
+    if (change.sourceIndex() >= facts.sources().size()) {
+      return base;
+    }
+    String source = facts.sources().get(change.sourceIndex()).source();
+    Quality quality =
+        Objects.requireNonNullElseGet(change.quality(), () -> getStoredQuality(facts, source));
+    Position position = new Position(change.observation(), quality, source, 0, true);
+    return StoredFacts.of(IdPositions.storePosition(facts, position), base.observationTime());
+  }
+
+  private static Quality getStoredQuality(TrackFacts facts, String source) {
+    Position stored = IdPositions.findLatest(facts.withPosition(null), Scope.getAliasId(source)::equals);
+    return stored == null ? Quality.NONE : stored.quality();
+  }
+
   @Nullable Relocation getRelocation(String trackId) {
     return relocationsById.get(trackId);
   }
@@ -158,6 +191,13 @@ public final class MemberState {
       if (version != null) {
         setHiddenFacts(
             version.id(), restateClaims(getHiddenFacts(version.id()), version, List.of(change)));
+      }
+    } else if (record instanceof IdPosition change) {
+      TrackState version =
+          findTrack.apply(
+              change.trackId().isEmpty() ? findHiddenId(change.idHash()) : change.trackId());
+      if (version != null) {
+        setHiddenFacts(version.id(), storePosition(getHiddenFacts(version.id()), version, change));
       }
     } else if (record instanceof AgreeingSource added) {
       TrackState version = findTrack.apply(added.trackId());

@@ -164,11 +164,11 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
           merge.isSeparatedByOperator()
                   || (!merge.holdsFacts() && merge.startedAtMillis() == copy.startedAtMillis())
               ? MergeEndings.separateObjects(facts, copy)
-              : IdReuse.reuseAliasId(facts, merge);
+              : IdReuse.reuseAliasId(facts, step);
     } else if (copy != null && wasContradictedByReuse(copy, merge, held, heldFacts)) {
       facts =
           IdReuse.reuseAliasId(
-              MergedFacts.replaceMerge(facts, copy.withPhase(MergeState.Phase.MERGED)), merge);
+              MergedFacts.replaceMerge(facts, copy.withPhase(MergeState.Phase.MERGED)), step);
     } else if (copy != null && copy.startedAtMillis() != merge.startedAtMillis()) {
       // The decisions since the earlier merge still concern the alias.
       facts = SharedDecisions.copyToAliases(facts);

@@ -166,7 +166,7 @@ public final class MergedFacts {
         merge.isActive()
             ? SharedDecisions.copyToAliases(
                 IdPositions.adoptPositions(TrackFacts.deriveFacts(alias, settings)))
-            : TrackFacts.NONE;
+            : IdReuse.selectEnding(alias.attributes().facts().explicitFacts(), merge);
     facts = selectFacts(facts, id -> true, held -> !held.aliasId().isEmpty());
     return new Request.MergeStep(
         primaryId, merge.moveMerge(alias.id(), primaryId), moveFacts(facts, alias.id(), primaryId));

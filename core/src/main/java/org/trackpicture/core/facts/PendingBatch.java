@@ -1,5 +1,6 @@
 package org.trackpicture.core.facts;
 
+import org.trackpicture.core.facts.ShardRecord.IdPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -85,8 +86,10 @@ final class PendingBatch {
   /**
    * Logs a {@code report} that repeats its source's last one, and returns true. A standby applies
    * the record after the batch's states, so it must hold the same hidden facts already.
+   *
+   * @param position to be stored for the report's id, or null
    */
-  boolean tryRestateReport(Request.Report report) {
+  boolean tryRestateReport(Request.Report report, @Nullable Position position) {
     String trackId = report.trackId();
     StoredFacts hidden = memberState.getHiddenFacts(trackId);
     if (hidden == null
@@ -102,6 +105,9 @@ final class PendingBatch {
     addRecord(
         memberState.shortenId(
             new Restatement(trackId, 0, sourceIndex, fieldMask, timeMillis, true)));
+    if (position != null) {
+      addRecord(memberState.createIdPosition(trackId, facts, position));
+    }
     addBarrier();
     return true;
   }
@@ -195,13 +201,30 @@ final class PendingBatch {
     List<Restatement> restatements =
         findRestatements(version.id(), implied.sources(), facts.sources());
     StoredFacts restated = MemberState.restateClaims(extended, version, restatements);
-    if (additions.size() + restatements.size() > 0
+    List<IdPosition> positions = findPositions(version.id(), restated.facts(), facts);
+    for (IdPosition position : positions) {
+      restated = MemberState.storePosition(restated, version, position);
+    }
+    if (additions.size() + restatements.size() + positions.size() > 0
         && facts.equals(MemberState.expandFacts(restated, version, precision))) {
       additions.forEach(this::addRecord);
       restatements.forEach(change -> addRecord(memberState.shortenId(change)));
+positions.forEach(this::addRecord);
     } else {
       addRecord(new HiddenFacts(version.id(), StoredFacts.fromFacts(facts, version)));
     }
+  }
+
+  /** The caller checks whether these are the only differences. */
+  private List<IdPosition> findPositions(String trackId, TrackFacts before, TrackFacts after) {
+    if (clusterVersion < ClusterVersions.V8 || after.merges().isEmpty()) {
+      return List.of();
+    }
+    List<Position> known = IdPositions.listStored(before);
+    return IdPositions.listStored(after).stream()
+        .filter(position -> !known.contains(position) && before.findSource(position.source()) != null)
+        .map(position -> memberState.createIdPosition(trackId, before, position))
+        .toList();
   }
 
   /** The caller checks whether the new sources really agree. */

@@ -212,13 +212,15 @@ final class PositionRules {
   }
 
   /**
-   * A repetition finds nothing that precedes it. The feeds of several posts can each declare one
+   * A repetition finds its record, or nothing that precedes it. The feeds of several posts can each declare one
    * start, with their own times.
    */
   private boolean declaresReuse(TrackState held, Request.Report report, Position position) {
     TrackFacts facts = batch.getFacts(held);
     Position own = IdPositions.findLatest(facts, String::isEmpty);
-    return IdReuse.hasFactsBefore(facts, precision.toMillis(report.observation().time()))
+    long startMillis = precision.toMillis(report.observation().time());
+    return IdReuse.hasFactsBefore(facts, startMillis)
+        && !IdReuse.hasStarted(facts, startMillis)
         && (!report.receipt().isFromFeed()
             || own == null
             || precision.toMillis(report.observation().time() - own.observation().time())

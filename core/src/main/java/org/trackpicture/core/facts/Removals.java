@@ -103,7 +103,7 @@ record Removals(ClusterSettings settings, ClockLeads clockLeads) {
     String source = request instanceof Request.Withdrawal withdrawal ? withdrawal.source() : "";
     long ownReportMillis =
         Math.max(
-            heldFacts.getLastReportMillis(TrackFacts.MANUAL_ENTRY),
+            heldFacts.getLastEntryMillis(),
             source.isEmpty() ? 0 : heldFacts.getLastReportMillis(source));
     TrackFacts covered =
         MergedFacts.selectFacts(

@@ -212,7 +212,7 @@ public final class RequestFacts {
   }
 
   /** Only a TAK device cancels with a stale mark. Another feed's is a sensor's end of track. */
-  private static Event.Reach selectReach(Request.Withdrawal withdrawal) {
+  public static Event.Reach selectReach(Request.Withdrawal withdrawal) {
     if (withdrawal.drops() || withdrawal.source().isEmpty()) {
       return Event.Reach.LEGACY;
     }

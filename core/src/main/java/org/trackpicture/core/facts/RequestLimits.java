@@ -151,7 +151,7 @@ final class RequestLimits {
       return MergeRules.getOwnMerges(facts).mapToLong(merge -> merge.origin().decidedAtMillis());
     }
     long afterDropMillis = facts.getDroppedAtMillis(Scope.OWN) + 1;
-    long enteredAtMillis = facts.getLastReportMillis(TrackFacts.MANUAL_ENTRY);
+    long enteredAtMillis = facts.getLastEntryMillis();
     if (request instanceof Request.Naming naming) {
       Claim claim = facts.findClaim(naming.source(), Field.LABEL);
       return claim == null || claim.value().equals(naming.label())

@@ -290,16 +290,20 @@ public final class Sequencer {
         || attributes.isWithdrawn()
         || attributes.isUnconfirmed()
         || verdict.outcome() == Outcome.STARTS_TRACK
-        || admission.idPositions.isStoreDue(held.id(), report.source())
+        || IdReuse.isClientsStart(report)
         || attributes.lineage().enteredAtMillis() != 0
         || !stored.isRepeatedBy(report, settings)
         || !stored.keepsSupport(held, report, settings)) {
       return null;
     }
+    Position due = admission.findDuePosition(held, report.source());
     if (!attributes.source().equals(report.source())) {
-      return verdict.outcome() == Outcome.KEEPS && batch.tryRestateReport(report)
+      return verdict.outcome() == Outcome.KEEPS && tryRestateReport(report, due)
           ? held.toSuperseded()
           : null;
+    }
+    if (due != null) {
+      return null;
     }
     Position position = verdict.position();
     if (verdict.outcome() == Outcome.MOVES
@@ -315,6 +319,20 @@ public final class Sequencer {
         : null;
   }
 
+  private boolean tryRestateReport(Request.Report report, @Nullable Position due) {
+    if (due == null) {
+      return batch.tryRestateReport(report, null);
+    }
+    boolean isLogged =
+        !admission.isLegacy()
+            && due.source().equals(report.source())
+            && batch.tryRestateReport(report, due);
+    if (isLogged) {
+      admission.idPositions.markStored(report.trackId(), report.source());
+    }
+    return isLogged;
+  }
+
   private Result joinRequest(
       Request request, @Nullable TrackState held, Verdict verdict, long nowMillis) {
     TrackFacts loggedFacts = batch.getFacts(held);
@@ -323,7 +341,7 @@ public final class Sequencer {
         held != null
                 && (startsTrack
                     || held.dropped()
-                    || admission.idPositions.isStoreDue(held.id(), MergeRules.getSource(request)))
+                    || admission.findDuePosition(held, MergeRules.getSource(request)) != null)
             ? versions.storePositions(held, loggedFacts)
             : loggedFacts;
     Admission.Admitted admitted =

@@ -19,7 +19,8 @@ import org.trackpicture.core.wire.OneOf;
   ShardRecord.CollectedId.class,
   ShardRecord.Floors.class,
   ShardRecord.Effect.class,
-  ShardRecord.AgreeingSource.class
+  ShardRecord.AgreeingSource.class,
+  ShardRecord.IdPosition.class
 })
 public sealed interface ShardRecord {
   /**
@@ -48,6 +49,17 @@ public sealed interface ShardRecord {
    * part of a snapshot, and exists from cluster version 8.
    */
   record AgreeingSource(String trackId, @Interned String source, int fieldMask, long timeMillis)
+      implements ShardRecord {}
+
+  /**
+   * A position of the source at {@code sourceIndex} that has not moved its merged track. It is never
+   * part of a snapshot, and exists from cluster version 8.
+   *
+   * @param trackId as in {@link Restatement}
+   * @param quality null if it equals that of the id's last stored position
+   */
+  record IdPosition(
+      String trackId, int idHash, int sourceIndex, Observation observation, @Nullable Quality quality)
       implements ShardRecord {}
 
   /**

@@ -15,9 +15,12 @@ import org.trackpicture.core.track.Request;
 final class SharedDecisions {
   private SharedDecisions() {}
 
-  /** Makes a decision about an alias the track's own, if the two were one when it was decided. */
+  /**
+   * Makes a decision about an alias the track's own, if the two were one when it was decided. A
+   * manual entry stays with its id, as a report does.
+   */
   static Request resolveAlias(Request request, TrackFacts facts) {
-    if (!(request instanceof Request.Decision decision)) {
+    if (!(request instanceof Request.Decision decision) || request instanceof Request.ManualEntry) {
       return request;
     }
     Origin origin = decision.origin();

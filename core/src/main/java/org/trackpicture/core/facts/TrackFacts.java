@@ -107,6 +107,14 @@ public record TrackFacts(
     return facts == null ? 0 : facts.lastReportAtMillis();
   }
 
+  /** Returns the time of the latest manual entry for any id of the track, or 0. */
+  long getLastEntryMillis() {
+    return sources.stream()
+        .filter(facts -> Scope.getSourceName(facts.source()).equals(MANUAL_ENTRY))
+        .mapToLong(SourceFacts::lastReportAtMillis)
+        .reduce(0, Math::max);
+  }
+
   /** Returns the time of the latest report or claim, or 0. */
   public long getLastActiveMillis() {
     return sources.stream().mapToLong(SourceFacts::getLastActiveMillis).reduce(0, Math::max);

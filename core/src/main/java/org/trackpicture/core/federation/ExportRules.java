@@ -99,7 +99,7 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     boolean dependsOnImports =
         statement.isLive()
             && ownFacts.sources().stream()
-                .allMatch(source -> source.source().equals(TrackFacts.MANUAL_ENTRY));
+                .allMatch(source -> Scope.getSourceName(source.source()).equals(TrackFacts.MANUAL_ENTRY));
     Set<String> markings = selectMarkings(facts, ownView, dependsOnImports);
     if (markings == null) {
       return retraction;

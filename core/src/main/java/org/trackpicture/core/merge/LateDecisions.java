@@ -1,5 +1,6 @@
 package org.trackpicture.core.merge;
 
+import org.trackpicture.core.facts.RequestFacts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -75,9 +76,23 @@ final class LateDecisions {
     if (request instanceof Request.Facts submitted) {
       return submitted.facts().events().stream()
           .filter(event -> event.key().scope().equals(Scope.OWN))
-          .filter(event -> event.key().type() == Event.Type.CANCELLATION)
+          .filter(
+              event ->
+                  event.key().type() == Event.Type.CANCELLATION
+                      || event.getReach() == Event.Reach.NAMED_OR_OWN_ALERTS)
           .map(event -> createCancellation(request.trackId(), event))
           .toList();
+    }
+    if (request instanceof Request.Withdrawal mark
+        && mark.effect() == Request.Withdrawal.Effect.STALE_MARK) {
+      // It concerns the position of its own id, and the alerts of every id.
+      return RequestFacts.selectReach(mark) == Event.Reach.NAMED_OR_OWN_ALERTS
+          ? List.of(
+              Request.Withdrawal.createCancellation(
+                      mark.trackId(), mark.source(), mark.timeMillis(), mark.alertKind())
+                  .withReceipt(mark.receipt())
+                  .withShownAlerts(mark.shownAlerts()))
+          : List.of();
     }
     boolean isShared =
         request instanceof Request.Withdrawal withdrawal

@@ -1,5 +1,11 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.facts.ShardRecords;
+import org.trackpicture.core.facts.ShardRecord;
+import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.wire.ByteWriter;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,5 +39,33 @@ class AliasPositionTest extends SequencedTrack {
     assertThat(getFacts().merges())
         .singleElement()
         .matches(held -> (held.aliasPosition() != null) == hasPosition);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyGetsEachPositionOfAnAliasInAFewBytes(boolean changesFactsFirst) {
+    String aliasId = ID + "z";
+    String source = Scope.qualifySource("radar", aliasId);
+    submitRequest(createReport(1));
+    MergeState merge =
+        new MergeState(
+            aliasId, "", toMillis(2), MergeState.Phase.MERGED, createOrigin(2), false, null);
+    submitRequest(new Request.MergeStep(ID, merge, TrackFacts.NONE));
+    for (int seconds = 3; seconds < 10; seconds++) {
+      submitRequest(createReport(seconds));
+      if (changesFactsFirst) {
+        submitRequest(createCoarseReport(seconds + 0.2, null).moveTo(ID, "other"));
+      }
+      Request.Report report = createCoarseReport(seconds + 0.5, null).moveTo(ID, source);
+      submitRequest(report);
+      List<ShardRecord> records = replicateBatch().records();
+      if (seconds > 5) {
+        assertThat(ShardRecords.writeRecords(records, new ByteWriter()).toByteArray())
+            .hasSizeLessThan(changesFactsFirst ? 70 : 40);
+        assertThat(getStandbyFacts()).isEqualTo(getFacts());
+        assertThat(getFacts().merges().get(0).aliasPosition().observation())
+            .isEqualTo(report.observation());
+      }
+    }
   }
 }

@@ -55,8 +55,14 @@ class SequencedTrack {
     sequencer = createSequencer();
   }
 
-  void replicateBatch() {
-    standbyLog.applyBatch(copyBatch(sequencer.takeBatch()));
+  LogBatch replicateBatch() {
+    LogBatch batch = copyBatch(sequencer.takeBatch());
+    standbyLog.applyBatch(batch);
+    return batch;
+  }
+
+  TrackFacts getStandbyFacts() {
+    return standbyLog.getMemberState().getFacts(standbyLog.getTrack(ID), SETTINGS.precision());
   }
 
   /** Continues at the standby, which has applied each batch. */

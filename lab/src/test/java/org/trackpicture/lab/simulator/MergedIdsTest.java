@@ -684,6 +684,103 @@ class MergedIdsTest {
     assertThat(getAttributes(aliasId).label()).isEqualTo("NAME");
   }
 
+  @Test
+  void aliasReturnsAtItsLastPositionAfterATakeover() {
+    reportBoth(AIRCRAFT);
+    mergeTracks();
+    Quality coarse = new Quality(new Accuracy(200, Double.NaN, Double.NaN, Double.NaN), 0, false);
+    Request.Report last = null;
+    for (int index = 0; index < 4; index++) {
+      submitAhead(createReport(primaryId, AIRCRAFT));
+      last = createReport(aliasId, AIRCRAFT, LATITUDE + index).withQuality(coarse);
+      assertThat(submitRequest(last)).isNotInstanceOf(Result.Refused.class);
+    }
+    assertThat(getTrack(primaryId).observation()).isNotEqualTo(last.observation());
+    cluster.getMachine(cluster.getGrant(1).owner().postId()).crashProcess();
+    script.healAndConverge();
+
+    submitDecision(aliasId, "");
+
+    assertThat(getTrack(aliasId).observation()).isEqualTo(last.observation());
+    assertThat(getAttributes(aliasId).getAccuracy().horizontalMetres()).isGreaterThan(100);
+  }
+
+  @Test
+  void manualEntryStaysWithTheAliasThatItNames() {
+    reportBoth(AIRCRAFT);
+    mergeTracks();
+    Request.Report entered =
+        createReport(aliasId, EMERGENCY.withValue(Field.LABEL, "NAME"), LATITUDE + 100)
+            .withQuality(Quality.NONE.withUnlimitedReach())
+            .moveTo(aliasId, TrackFacts.MANUAL_ENTRY);
+    Request entry = new Request.ManualEntry(0, script.workload.createOrigin(), 0, entered);
+    assertThat(submitRequest(entry)).isInstanceOf(Result.Saved.class);
+    assertThat(submitRequest(entry)).isInstanceOf(Result.Saved.class);
+
+    submitDecision(aliasId, "");
+
+    assertSeparated();
+    assertThat(getTrack(aliasId).observation()).isEqualTo(entered.observation());
+    assertThat(getAttributes(aliasId).label()).isEqualTo("NAME");
+    assertThat(getAttributes(aliasId).alerts()).hasSize(1);
+    assertThat(getAttributes(primaryId).alerts()).isEmpty();
+  }
+
+  @Test
+  void repetitionOfTheNewTrackThatCreatedAnIdEndsNothing() {
+    submitRequest(createReport(primaryId, AIRCRAFT));
+    Request.Report delayed = createReport(aliasId, EMERGENCY);
+    script.runForMillis(1_000);
+    Request first = createReport(aliasId, AIRCRAFT).withQuality(Quality.NONE.withNewTrack());
+    submitRequest(first);
+    submitRequest(delayed);
+    mergeTracks();
+
+    submitRequest(first);
+
+    script.runForMillis(3_000);
+    assertThat(getAttributes(primaryId).getMergedIds()).containsExactly(aliasId);
+    assertThat(getAttributes(primaryId).alerts()).hasSize(1);
+  }
+
+  @Test
+  void lateNewTrackOfAnAliasLeavesTheAlertOfItsNewObject() {
+    reportBoth(AIRCRAFT);
+    submitRequest(createReport(aliasId, AIRCRAFT.withValue(Field.COT_TYPE, "b-a-g")));
+    mergeTracks();
+    Request first = createReport(aliasId, AIRCRAFT).withQuality(Quality.NONE.withNewTrack());
+    script.runForMillis(1_000);
+    submitRequest(createReport(aliasId, EMERGENCY));
+
+    submitRequest(first);
+
+    assertSeparated();
+    assertThat(getAttributes(aliasId).alerts())
+        .singleElement()
+        .matches(alert -> alert.kind() == AlertKind.EMERGENCY && !alert.isOrderUncertain());
+    assertThat(getAttributes(primaryId).alerts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateStaleMarkEndsItsSensorsAlertAtASeparatedAlias(boolean isCollected) {
+    reportBoth(AIRCRAFT);
+    Request.Report alert = createReport(aliasId, EMERGENCY);
+    submitRequest(alert);
+    mergeTracks();
+    Request delayed = new Request.Withdrawal(primaryId, alert.source(), getTimeMillis(), false);
+    script.runForMillis(1_000);
+    submitDecision(aliasId, "");
+
+    submitRequest(
+        isCollected
+            ? new Request.Facts(primaryId, RequestFacts.createFacts(delayed, cluster.settings))
+            : delayed);
+
+    assertThat(getAttributes(aliasId).alerts()).isEmpty();
+    assertThat(getAttributes(aliasId).isWithdrawn()).isFalse();
+  }
+
   private void useTrackNumbers() {
     primaryId = addId(TrackState.TRACK_NUMBER_PREFIX + "1:17");
     aliasId = addId(TrackState.TRACK_NUMBER_PREFIX + "2:17");

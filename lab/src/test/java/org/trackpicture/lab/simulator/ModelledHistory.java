@@ -77,9 +77,7 @@ final class ModelledHistory {
     model.expireIds(reportedIds::contains);
   }
 
-  /** A new owner does not know the positions that have not moved their track. */
   void onTakeover() {
-    histories.forEach(id -> id.position = null);
     trace.add("a post restarts");
   }
 

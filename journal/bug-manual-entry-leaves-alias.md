@@ -1,0 +1,14 @@
+# REC2: a manual entry for an alias belonged only to the primary
+
+**Found by** an independent check of a record of requests.
+
+**How it showed.** An operator entered a position, an affiliation and an emergency for an alias. After the separation, the primary had all three and the alias none. An alias that was
+only entered by hand also counted as idle, which ended its merge.
+
+**Cause.** `SharedDecisions.resolveAlias` made every decision about an alias the track's own. Amendments and drops are copied back to each id, but an entry's facts are those of a report.
+
+**Fix.** An entry stays with the id that it names. A drop compares its time exactly with the entries of every id, and an export takes an import's marks for each of them.
+
+**Test.** `MergedIdsTest.manualEntryStaysWithTheAliasThatItNames`.
+
+**Cost.** Entries for two ids of one track are two sources, so they can conflict. It needs cluster version 8.
