@@ -48,6 +48,6 @@ The model leaves these open. `MergedIdsTest` scripts the first three.
 - Contradictions, automatic merges, feeds' receipts, and validities other than the default.
 - Which id's position a merged track shows, and an id's position after another id has ended.
 - A drop that arrives late, and keys without a stated time.
-- Requests within one merge's steps. A decision that the alias still takes concerns only the alias. A drop of the primary covers the alias from the merge's start.
+- Requests within one merge's steps. A decision that the alias still takes concerns only the alias, unless an operator has merged it. A drop of the primary covers the alias from the merge's start.
 - The reuse of a primary with several aliases. They become separate tracks, each with the amendments, until their address or an operator merges them again.
 - Federates and forced recoveries, which have their own comparisons.

@@ -128,10 +128,13 @@ final class Admission {
         && request instanceof Request.Withdrawal withdrawal
         && withdrawal.drops()
         && withdrawal.source().isEmpty()) {
-      // An administrator's drop lists no alerts, and ends those that the owner shows.
+      // An administrator's drop lists no alerts, and ends those that the owner shows. Its stated
+      // time is cluster time, whatever its receipt.
       request =
-          withdrawal.withShownAlerts(
-              held.attributes().alerts().stream().map(ShownAlert::fromAlert).toList());
+          withdrawal
+              .withReceipt(Receipt.NONE)
+              .withShownAlerts(
+                  held.attributes().alerts().stream().map(ShownAlert::fromAlert).toList());
     }
     Request rounded =
         request instanceof Request.Report report && canOmitOffset(report, held, heldFacts)
@@ -326,7 +329,11 @@ final class Admission {
             : null;
     TrackFacts reused =
         IdReuse.reuseOwnId(
-            heldFacts, client, nowMillis, isOvertaken ? startMillis : Long.MAX_VALUE, startsTrack ? startMillis : Long.MAX_VALUE);
+            heldFacts,
+            client,
+            nowMillis,
+            isOvertaken ? startMillis : Long.MAX_VALUE,
+            startsTrack ? startMillis : Long.MAX_VALUE);
     return ending
         .joinFacts(reused.withPosition(null))
         .joinFacts(startsTrack ? IdReuse.createEnding(client, startMillis - 1) : TrackFacts.NONE)

@@ -1,9 +1,9 @@
 package org.trackpicture.core.facts;
 
-import java.util.Objects;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -15,9 +15,9 @@ import org.trackpicture.core.track.TrackState;
 
 /**
  * Keeps the latest position of each id of a merged track, for the end of the merge. A position that
- * has moved the track is stored when another id replaces it. Each other one is stored with its report.
- * Under cluster version 7, and while versions carry the positions, the owner keeps those in memory
- * and stores one per interval.
+ * has moved the track is stored when another id replaces it. Each other one is stored with its
+ * report. Under cluster version 7, and while versions carry the positions, the owner keeps those in
+ * memory and stores one per interval.
  */
 final class IdPositions {
   private static final long MAX_STORE_INTERVAL_MILLIS = 60_000;
@@ -79,7 +79,9 @@ final class IdPositions {
     }
   }
 
-  /** Returns the last added position of the id of {@code source} if it is due to be stored, or null. */
+  /**
+   * Returns the last added position of the id of {@code source} if it is due to be stored, or null.
+   */
   @Nullable Position findDuePosition(TrackState held, String source, boolean isLegacy) {
     Entry entry = findEntry(held.id(), source);
     if (entry == null || entry.isLatestStored) {
@@ -129,10 +131,7 @@ final class IdPositions {
 
   /** Returns the {@code facts} of {@code trackId} with the positions that were only in memory. */
   TrackFacts storePositions(String trackId, TrackFacts facts) {
-    entriesByTrack
-        .getOrDefault(trackId, Map.of())
-        .values()
-        .forEach(Entry::markStored);
+    entriesByTrack.getOrDefault(trackId, Map.of()).values().forEach(Entry::markStored);
     return peekPositions(trackId, facts);
   }
 

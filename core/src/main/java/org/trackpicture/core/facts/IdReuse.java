@@ -1,6 +1,5 @@
 package org.trackpicture.core.facts;
 
-import org.trackpicture.core.track.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.MergeState.Phase;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Request;
 
 /**
  * Ends what one id has stated about an earlier object, and nothing of the ids that are merged with
@@ -40,7 +40,10 @@ final class IdReuse {
     return Event.createRemoval(key, client, new Event.Receipts(startMillis - 1, 0), 0);
   }
 
-  /** Returns whether a client has declared a new track at {@code startMillis}. A sensor's drop has the same key as an ending. */
+  /**
+   * Returns whether a client has declared a new track at {@code startMillis}. A sensor's drop has
+   * the same key as an ending.
+   */
   static boolean hasStarted(TrackFacts facts, long startMillis) {
     return facts.events().stream()
         .map(Event::key)
@@ -96,7 +99,11 @@ final class IdReuse {
    * @param startMillis the stated start of the new object
    */
   static TrackFacts reuseOwnId(
-      TrackFacts held, @Nullable String client, long nowMillis, long maxReceivedMillis, long startMillis) {
+      TrackFacts held,
+      @Nullable String client,
+      long nowMillis,
+      long maxReceivedMillis,
+      long startMillis) {
     String declarer = client == null ? "" : CLIENT;
     String heirId =
         held.merges().stream()
@@ -111,11 +118,15 @@ final class IdReuse {
             ? releaseId(expireAlerts(held, isAlertOf("", Long.MAX_VALUE, startMillis)), "")
                 .withAmendments(SharedDecisions.copyToAliases(held).amendments())
             : releaseId(
-                removeAlerts(held, "", heirId, new Origin(declarer, maxReceivedMillis), startMillis), "");
+                removeAlerts(
+                    held, "", heirId, new Origin(declarer, maxReceivedMillis), startMillis),
+                "");
     // An importer's amendments of this object follow the other ids, unlike those of earlier ones.
     long formerStartMillis = FederatedFacts.getObjectStartMillis(held, Scope.OWN);
     if (formerStartMillis != 0 && held.merges().stream().anyMatch(MergeState::holdsFacts)) {
-      facts = facts.joinDrop(new Drop(Scope.OWN, false, 0, Origin.NONE, false, null, formerStartMillis));
+      facts =
+          facts.joinDrop(
+              new Drop(Scope.OWN, false, 0, Origin.NONE, false, null, formerStartMillis));
     }
     for (MergeState merge : MergeRules.getOwnMerges(held).toList()) {
       // The origin outranks every decision about the earlier object.
@@ -140,12 +151,15 @@ final class IdReuse {
   static TrackFacts selectEnding(TrackFacts alias, MergeState merge) {
     long endedAtMillis = getEndedAtMillis(alias, "");
     return merge.phase() == Phase.SEPARATING
-            && merge.origin().operator().equals(CLIENT) && endedAtMillis != 0
+            && merge.origin().operator().equals(CLIENT)
+            && endedAtMillis != 0
         ? createEnding(null, endedAtMillis)
         : TrackFacts.NONE;
   }
 
-  /** Returns the facts of a primary that learns of the reuse with which {@code step} ends a merge. */
+  /**
+   * Returns the facts of a primary that learns of the reuse with which {@code step} ends a merge.
+   */
   static TrackFacts reuseAliasId(TrackFacts held, Request.MergeStep step) {
     MergeState ended = step.merge();
     String aliasId = ended.aliasId();
@@ -215,12 +229,13 @@ final class IdReuse {
   }
 
   /** An alert that was both stated and received from {@code startMillis} on is the new object's. */
-  private static Predicate<Event> isAlertOf(String trackId, long maxReceivedMillis, long startMillis) {
+  private static Predicate<Event> isAlertOf(
+      String trackId, long maxReceivedMillis, long startMillis) {
     return event ->
         event.isAlert()
             && event.key().scope().equals(new Scope("", trackId))
             && event.receipts().firstMillis() <= maxReceivedMillis
-&& Math.min(event.getStatedAtMillis(), event.receipts().firstMillis()) < startMillis;
+            && Math.min(event.getStatedAtMillis(), event.receipts().firstMillis()) < startMillis;
   }
 
   /** Removes the claims about earlier objects, which would give their sources seniority. */

@@ -1,7 +1,5 @@
 package org.trackpicture.core.facts;
 
-import org.trackpicture.core.facts.ShardRecord.IdPosition;
-import org.trackpicture.core.track.Quality;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -15,6 +13,7 @@ import org.trackpicture.core.facts.ShardRecord.AgreeingSource;
 import org.trackpicture.core.facts.ShardRecord.CollectedId;
 import org.trackpicture.core.facts.ShardRecord.Floors;
 import org.trackpicture.core.facts.ShardRecord.HiddenFacts;
+import org.trackpicture.core.facts.ShardRecord.IdPosition;
 import org.trackpicture.core.facts.ShardRecord.Relocation;
 import org.trackpicture.core.facts.ShardRecord.Restatement;
 import org.trackpicture.core.facts.ShardRecord.StoredKey;
@@ -23,6 +22,7 @@ import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.track.TrackWeight;
 import org.trackpicture.core.wire.Hashes;
@@ -118,7 +118,8 @@ public final class MemberState {
         quality.equals(getStoredQuality(facts, position.source())) ? null : quality);
   }
 
-  static StoredFacts storePosition(@Nullable StoredFacts hidden, TrackState version, IdPosition change) {
+  static StoredFacts storePosition(
+      @Nullable StoredFacts hidden, TrackState version, IdPosition change) {
     StoredFacts base = Objects.requireNonNullElse(hidden, version.attributes().facts());
     TrackFacts facts = base.facts();
     if (change.sourceIndex() >= facts.sources().size()) {
@@ -132,7 +133,8 @@ public final class MemberState {
   }
 
   private static Quality getStoredQuality(TrackFacts facts, String source) {
-    Position stored = IdPositions.findLatest(facts.withPosition(null), Scope.getAliasId(source)::equals);
+    Position stored =
+        IdPositions.findLatest(facts.withPosition(null), Scope.getAliasId(source)::equals);
     return stored == null ? Quality.NONE : stored.quality();
   }
 

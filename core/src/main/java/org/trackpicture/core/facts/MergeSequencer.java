@@ -176,6 +176,9 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
     Position position = step.facts().position();
     Request.Report report =
         admission.findReport(new Request.Facts(held.id(), step.facts()), nowMillis);
+    if (report != null && position != null && position.enteredAtMillis() != 0) {
+      report = report.withQuality(report.quality().withUnlimitedReach());
+    }
     // The verdict's position would be rounded for a second time.
     boolean movesTrack =
         report != null
@@ -198,7 +201,12 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
         && !Scope.getAliasId(own.source()).isEmpty()) {
       added = added.joinMerge(merge.withPositions(own, null));
     }
-    return IdPositions.storePosition(facts.joinFacts(added), position);
+    TrackFacts joined = IdPositions.storePosition(facts.joinFacts(added), position);
+    // An operator's merge is answered while the alias still takes its own requests.
+    return merge.isActive() && !merge.isAutomatic()
+        ? joined.joinFacts(
+            SharedDecisions.shareRequest(step.facts().withPosition(null), merge.aliasId(), joined))
+        : joined;
   }
 
   /**

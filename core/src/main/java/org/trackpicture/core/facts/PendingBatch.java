@@ -1,6 +1,5 @@
 package org.trackpicture.core.facts;
 
-import org.trackpicture.core.facts.ShardRecord.IdPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +14,7 @@ import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.facts.ShardRecord.AgreeingSource;
 import org.trackpicture.core.facts.ShardRecord.Effect;
 import org.trackpicture.core.facts.ShardRecord.HiddenFacts;
+import org.trackpicture.core.facts.ShardRecord.IdPosition;
 import org.trackpicture.core.facts.ShardRecord.Restatement;
 import org.trackpicture.core.ownership.LogBatch;
 import org.trackpicture.core.ownership.ShardLog;
@@ -209,7 +209,7 @@ final class PendingBatch {
         && facts.equals(MemberState.expandFacts(restated, version, precision))) {
       additions.forEach(this::addRecord);
       restatements.forEach(change -> addRecord(memberState.shortenId(change)));
-positions.forEach(this::addRecord);
+      positions.forEach(this::addRecord);
     } else {
       addRecord(new HiddenFacts(version.id(), StoredFacts.fromFacts(facts, version)));
     }
@@ -222,7 +222,8 @@ positions.forEach(this::addRecord);
     }
     List<Position> known = IdPositions.listStored(before);
     return IdPositions.listStored(after).stream()
-        .filter(position -> !known.contains(position) && before.findSource(position.source()) != null)
+        .filter(
+            position -> !known.contains(position) && before.findSource(position.source()) != null)
         .map(position -> memberState.createIdPosition(trackId, before, position))
         .toList();
   }

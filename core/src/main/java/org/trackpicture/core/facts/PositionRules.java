@@ -212,8 +212,8 @@ final class PositionRules {
   }
 
   /**
-   * A repetition finds its record, or nothing that precedes it. The feeds of several posts can each declare one
-   * start, with their own times.
+   * A repetition finds its record, or nothing that precedes it. The feeds of several posts can each
+   * declare one start, with their own times.
    */
   private boolean declaresReuse(TrackState held, Request.Report report, Position position) {
     TrackFacts facts = batch.getFacts(held);

@@ -52,14 +52,18 @@ public sealed interface ShardRecord {
       implements ShardRecord {}
 
   /**
-   * A position of the source at {@code sourceIndex} that has not moved its merged track. It is never
-   * part of a snapshot, and exists from cluster version 8.
+   * A position of the source at {@code sourceIndex} that has not moved its merged track. It is
+   * never part of a snapshot, and exists from cluster version 8.
    *
    * @param trackId as in {@link Restatement}
    * @param quality null if it equals that of the id's last stored position
    */
   record IdPosition(
-      String trackId, int idHash, int sourceIndex, Observation observation, @Nullable Quality quality)
+      String trackId,
+      int idHash,
+      int sourceIndex,
+      Observation observation,
+      @Nullable Quality quality)
       implements ShardRecord {}
 
   /**

@@ -99,7 +99,8 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     boolean dependsOnImports =
         statement.isLive()
             && ownFacts.sources().stream()
-                .allMatch(source -> Scope.getSourceName(source.source()).equals(TrackFacts.MANUAL_ENTRY));
+                .allMatch(
+                    source -> Scope.getSourceName(source.source()).equals(TrackFacts.MANUAL_ENTRY));
     Set<String> markings = selectMarkings(facts, ownView, dependsOnImports);
     if (markings == null) {
       return retraction;

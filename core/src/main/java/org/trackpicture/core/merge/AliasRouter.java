@@ -192,7 +192,6 @@ public final class AliasRouter {
       Attempt attempt, List<Request> sent, List<Result> results, Consumer<List<Result>> onResults) {
     if (sent.size() == 1
         && sent.get(0) instanceof Request.Merge merge
-        && !merge.separates()
         && !merge.isAutomatic()
         && results.get(0) instanceof Result.Saved saved) {
       pendingMerges.awaitAcceptance(

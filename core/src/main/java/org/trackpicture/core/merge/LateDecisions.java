@@ -1,10 +1,10 @@
 package org.trackpicture.core.merge;
 
-import org.trackpicture.core.facts.RequestFacts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.trackpicture.core.facts.Event;
+import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.RefusalReason;

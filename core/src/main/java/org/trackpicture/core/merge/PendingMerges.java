@@ -16,8 +16,8 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
 /**
- * Withholds the result of an operator's merge, which the alias's owner has saved, until the post's
- * picture shows whether the primary has accepted it.
+ * Withholds the result of an operator's merge or separation, which the alias's owner has saved,
+ * until the post's picture shows whether the primary has accepted it.
  */
 final class PendingMerges {
   private record Pending(
@@ -83,11 +83,25 @@ final class PendingMerges {
     }
   }
 
+  /** Until it learns of a separation, the primary applies its decisions to the alias too. */
+  private boolean awaitsPrimary(TrackState alias, MergeState merge) {
+    if (!merge.aliasId().isEmpty() || merge.phase() != MergeState.Phase.SEPARATING) {
+      return false;
+    }
+    MergeState copy = MergeIndex.findCopy(index.findPrimary(merge), alias.id(), merge);
+    return copy == null || copy.isActive() || copy.startedAtMillis() < merge.startedAtMillis();
+  }
+
   private @Nullable Result findResult(Pending pending) {
     Request.Merge request = pending.request();
     TrackState alias = index.findTrack(request.trackId());
     if (alias == null || alias.version() < pending.saved().version()) {
       return null;
+    }
+    if (request.separates()) {
+      return alias.attributes().getMerges().stream().anyMatch(own -> awaitsPrimary(alias, own))
+          ? null
+          : pending.saved();
     }
     MergeState merge =
         alias.attributes().getMerges().stream()

@@ -1,19 +1,19 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.facts.ShardRecords;
-import org.trackpicture.core.facts.ShardRecord;
-import org.trackpicture.core.facts.Scope;
-import org.trackpicture.core.wire.ByteWriter;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.Position;
+import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.facts.ShardRecord;
+import org.trackpicture.core.facts.ShardRecords;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.wire.ByteWriter;
 
 /** Release 0.4.0 cannot read the position of an alias. */
 class AliasPositionTest extends SequencedTrack {

@@ -335,7 +335,8 @@ class MergeTest {
   @Test
   void amendmentJustAfterASeparationChangesOnlyTheFormerAlias() {
     mergeTracks();
-    assertThat(submitRequest(createDecision(aliasId, ""))).isInstanceOf(Result.Saved.class);
+    assertThat(submitRequest(cluster.getMachine(1).getProcess(), createDecision(aliasId, "")))
+        .isInstanceOf(Result.Saved.class);
     assertThat(isListed(radio)).as("the picture still has the merge").isTrue();
     Result result = submitRequest(createAmendment(aliasId));
 

@@ -781,6 +781,74 @@ class MergedIdsTest {
     assertThat(getAttributes(aliasId).isWithdrawn()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"drop", "cancellation", "amendment"})
+  void decisionAboutAnAliasThatIsStillMergingReachesThePrimary(String kind) {
+    submitRequest(createReport(primaryId, kind.equals("cancellation") ? EMERGENCY : AIRCRAFT));
+    submitRequest(createReport(aliasId, AIRCRAFT));
+    Machine aliasOwner = cluster.getMachine(cluster.getGrant(2).owner().postId());
+    aliasOwner
+        .getProcess()
+        .submitRequests(List.of(createDecision(aliasId, primaryId)), results -> {});
+    script.runUntil(
+        "the merge starts",
+        () ->
+            !aliasOwner.getProcess().getPicture().get(aliasId).attributes().getMerges().isEmpty());
+
+    Result result =
+        submitAt(
+            aliasOwner,
+            switch (kind) {
+              case "drop" -> new Request.Drop(aliasId, 0, script.workload.createOrigin());
+              case "amendment" -> createAmendment(aliasId, "BANDIT");
+              default ->
+                  Request.Withdrawal.createCancellation(
+                      aliasId, "medic", getTimeMillis(), AlertKind.EMERGENCY);
+            });
+
+    assertThat(result.primaryId()).as("the alias has taken the request").isEmpty();
+    script.runForMillis(3_000);
+    submitDecision(aliasId, "");
+    TrackState primary = getTrack(primaryId);
+    assertThat(primary.attributes().alerts()).isEmpty();
+    if (kind.equals("drop")) assertThat(primary.dropped()).isTrue();
+    if (kind.equals("amendment"))
+      assertThat(primary.attributes().operatorLabel()).isEqualTo("BANDIT");
+  }
+
+  @Test
+  void decisionAboutThePrimaryAfterASavedSeparationLeavesTheAlias() {
+    aliasId = addId(script.workload.getTrackId(3, 100));
+    reportBoth(AIRCRAFT);
+    mergeTracks();
+    Machine aliasOwner = cluster.getMachine(cluster.getGrant(3).owner().postId());
+    assertThat(aliasOwner).isEqualTo(distantPost);
+    Machine primaryOwner = cluster.getMachine(cluster.getGrant(1).owner().postId());
+
+    assertThat(submitAt(aliasOwner, createDecision(aliasId, ""))).isInstanceOf(Result.Saved.class);
+    submitAt(primaryOwner, createAmendment(primaryId, "BANDIT"));
+
+    assertSeparated();
+    assertThat(getAttributes(aliasId).operatorLabel()).isNull();
+  }
+
+  @Test
+  void mergeTakesTheLaterManualPositionOfTheAlias() {
+    submitRequest(createReport(primaryId, AIRCRAFT));
+    submitRequest(createReport(primaryId, AIRCRAFT));
+    Request.Report entered =
+        createReport(aliasId, AIRCRAFT, LATITUDE + 10)
+            .withQuality(
+                new Quality(new Accuracy(200, Double.NaN, Double.NaN, Double.NaN), 0, false)
+                    .withUnlimitedReach())
+            .moveTo(aliasId, TrackFacts.MANUAL_ENTRY);
+    submitRequest(new Request.ManualEntry(0, script.workload.createOrigin(), 0, entered));
+
+    mergeTracks();
+
+    assertThat(getTrack(primaryId).observation()).isEqualTo(entered.observation());
+  }
+
   private void useTrackNumbers() {
     primaryId = addId(TrackState.TRACK_NUMBER_PREFIX + "1:17");
     aliasId = addId(TrackState.TRACK_NUMBER_PREFIX + "2:17");
