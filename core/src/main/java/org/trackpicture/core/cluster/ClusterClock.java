@@ -127,7 +127,7 @@ final class ClusterClock {
       selected = selectWallOffset(wallOffsets, verifiedReadings, hasQuorumContact);
     }
     if (isVerified) {
-      followOffset(selected.orElse(offsetMillis), wallOffsetsByPostId);
+      followOffset(selected.orElse(offsetMillis), wallOffsetsByPostId, verifiedReadings);
     } else if ((selected.isPresent() && localPost.isActive()) || !verifiedReadings.isEmpty()) {
       adoptFirstOffset(
           selected.orElseGet(() -> verifiedReadings.get(0).clusterOffsetMillis()),
@@ -225,8 +225,10 @@ final class ClusterClock {
   /**
    * A disputed step waits until all readings are renewed, because one can be of a clock that is now
    * right. For the same reason, the wait starts again with each further clock that calls for it.
+   * Even if all readings agree, they can be of successive wrong clocks, so a peer's cluster time must
+   * confirm the step.
    */
-  private void followOffset(long newOffsetMillis, Map<Integer, Long> wallOffsetsByPostId) {
+  private void followOffset(long newOffsetMillis, Map<Integer, Long> wallOffsetsByPostId, List<ClockReading> readings) {
     long nowMillis = clock.getMonotonicMillis();
     pendingOffsetMillis = newOffsetMillis;
     stepPendingSinceMillis = Math.min(stepPendingSinceMillis, nowMillis);
@@ -239,7 +241,12 @@ final class ClusterClock {
       if (steppedPostIds.addAll(postIds)) {
         stepPendingSinceMillis = nowMillis;
       }
-      if (postIds.size() < wallOffsetsByPostId.size()
+      boolean isConfirmed =
+          readings.isEmpty()
+              || readings.stream()
+                  .anyMatch(
+                      reading -> isWithinTolerance(reading.clusterOffsetMillis(), newOffsetMillis));
+      if ((postIds.size() < wallOffsetsByPostId.size() || !isConfirmed)
           && nowMillis - stepPendingSinceMillis < STEP_DELAY_MILLIS) {
         return;
       }

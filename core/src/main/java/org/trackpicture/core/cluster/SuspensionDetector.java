@@ -7,7 +7,8 @@ import org.trackpicture.core.link.ClockReading;
 /**
  * A forward jump of the wall clock is either a step, or a suspension in which the monotonic clock
  * stopped. It counts as a suspension until cluster time has followed all of it, or a peer has
- * confirmed the unchanged cluster time.
+ * confirmed the unchanged cluster time. The correction of a fast clock can hide a suspension, so after a
+ * backward jump, all that the wall clock is still ahead counts as one.
  */
 final class SuspensionDetector {
   private static final long MIN_JUMP_MILLIS = 1_000;
@@ -32,16 +33,25 @@ final class SuspensionDetector {
   /** Returns by how much the cluster time of {@code clusterOffsetMillis} can be behind. */
   long getSuspendedMillis(long clusterOffsetMillis) {
     long offsetMillis = readWallOffsetMillis();
-    return jumpedAtMillis == NO_JUMP && offsetMillis - wallOffsetMillis < MIN_JUMP_MILLIS
+    return jumpedAtMillis == NO_JUMP && !hasJumped(offsetMillis)
         ? 0
-        : Math.max(0, offsetMillis - clusterOffsetMillis - previousSkewMillis);
+        : Math.max(0, offsetMillis - clusterOffsetMillis - getKeptSkewMillis(offsetMillis));
+  }
+
+  private boolean hasJumped(long offsetMillis) {
+    return Math.abs(offsetMillis - wallOffsetMillis) >= MIN_JUMP_MILLIS;
+  }
+
+  private long getKeptSkewMillis(long offsetMillis) {
+    return wallOffsetMillis - offsetMillis >= MIN_JUMP_MILLIS ? 0 : previousSkewMillis;
   }
 
   void refreshState(long clusterOffsetMillis, List<ClockReading> readings) {
     long offsetMillis = readWallOffsetMillis();
-    if (offsetMillis - wallOffsetMillis >= MIN_JUMP_MILLIS) {
+    if (hasJumped(offsetMillis)) {
       jumpedAtMillis = clock.getMonotonicMillis();
     }
+    previousSkewMillis = getKeptSkewMillis(offsetMillis);
     wallOffsetMillis = offsetMillis;
     if (jumpedAtMillis == NO_JUMP
         || getSuspendedMillis(clusterOffsetMillis) == 0

@@ -1,5 +1,6 @@
 package org.trackpicture.core.cluster;
 
+import org.trackpicture.core.host.Clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,5 +27,34 @@ class ClusterClockTest {
     }
 
     assertThat(clock.getTimeMillis()).isEqualTo(post.clock.getMonotonicMillis());
+  }
+
+  /** Each peer's clock was wrong at its last status, and this post's clock is wrong now. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "3600000, 3600000"})
+  void followsAllClocksAtOnceOnlyIfAPeersClusterTimeAgrees(long peerOffsetMillis, long expectedMillis) {
+    ScriptedPost post = new ScriptedPost(0);
+    Clock steppedClock =
+        new Clock() {
+          @Override
+          public long getMonotonicMillis() {
+            return post.clock.getMonotonicMillis();
+          }
+
+          @Override
+          public long getWallMillis() {
+            return getMonotonicMillis() + post.links.wallOffsetMillis;
+          }
+        };
+    ClusterClock clock = new ClusterClock(steppedClock, post.links, post.localPost, post.settings);
+    post.links.clockReadingsByPeer.put(1, new ClockReading(0, HUB_STATUS));
+    post.links.clockReadingsByPeer.put(2, new ClockReading(0, HUB_STATUS));
+    clock.refreshOffset(false, true);
+
+    post.links.wallOffsetMillis = 3_600_000;
+    post.links.clockReadingsByPeer.put(1, new ClockReading(peerOffsetMillis, HUB_STATUS));
+    clock.refreshOffset(false, true);
+
+    assertThat(clock.getTimeMillis() - post.clock.getMonotonicMillis()).isEqualTo(expectedMillis);
   }
 }

@@ -16,6 +16,7 @@ public final class ScriptedLinks implements SimpleLinks {
   public final Queue<Sent> sentMessages = new ArrayDeque<>();
   public final Map<Integer, PathQuality> qualitiesByPeer = new HashMap<>();
   public final Map<Integer, ClockReading> clockReadingsByPeer = new HashMap<>();
+  public long wallOffsetMillis;
   private final Map<Integer, Long> silentSinceMillisByPeer = new HashMap<>();
   private final Clock clock;
 
@@ -97,7 +98,7 @@ public final class ScriptedLinks implements SimpleLinks {
 
   @Override
   public OptionalLong getPeerWallOffsetMillis(int peerId) {
-    return OptionalLong.of(0);
+    return OptionalLong.of(wallOffsetMillis);
   }
 
   @Override

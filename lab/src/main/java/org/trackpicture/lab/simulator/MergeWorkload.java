@@ -27,6 +27,7 @@ final class MergeWorkload {
   private final List<List<String>> idsByObject = new ArrayList<>();
   private final MergesConverge invariant;
   private boolean isConverging;
+  private boolean runsAlone;
 
   MergeWorkload(SimulatedCluster cluster, Workload workload) {
     this.cluster = cluster;
@@ -54,12 +55,19 @@ final class MergeWorkload {
     isConverging = false;
   }
 
+  /** Runs the sensors and the operators during {@code phase}, which has no ordinary load. */
+  void runDuring(Runnable phase) {
+    runsAlone = true;
+    phase.run();
+    runsAlone = false;
+  }
+
   private void scheduleRequest() {
     cluster.scheduler.scheduleAfterMillis(
         random.nextInt(1, 2 * MEAN_INTERVAL_MILLIS),
         () -> {
           Machine machine = cluster.getMachine(random.nextInt(cluster.getPostCount()));
-          if (machine.isRunning() && (workload.isRunning() || isConverging))
+          if (machine.isRunning() && (workload.isRunning() || isConverging || runsAlone))
             submitRequest(machine.getProcess(), createRequest());
           scheduleRequest();
         });

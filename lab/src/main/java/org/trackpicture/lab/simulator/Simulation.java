@@ -161,7 +161,7 @@ public final class Simulation {
       if (seed % MAJORITY_LOSS_SEED_INTERVAL == 0) runMajorityLoss();
       else if (seed % ROLLBACK_SEED_INTERVAL == 4) runQuorumRollback();
       else if (seed % WRONG_CLOCKS_SEED_INTERVAL == 0)
-        runLastPhase(machines -> new SuccessiveWrongClocks(cluster, machines).injectFaults());
+        runLastPhase(this::injectWrongClocks);
       else if (cluster.settings.expiryMillis() < ClusterLayout.DEFAULT_EXPIRY_MILLIS)
         runLastPhase(machines -> new LongOutage(cluster, workload, machines).injectFaults());
     } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
@@ -261,6 +261,12 @@ public final class Simulation {
     requireConvergence(true);
     faultInjector.accept(administrator.getPermanentMachines());
     requireConvergence(administrator.hasPendingRetirement());
+  }
+
+  private void injectWrongClocks(List<Machine> machines) {
+    SuccessiveWrongClocks faults = new SuccessiveWrongClocks(cluster, machines);
+    if (merges == null) faults.injectFaults();
+    else merges.runDuring(faults::injectFaults);
   }
 
   private void runQuorumRollback() {

@@ -87,6 +87,20 @@ class SuspendedPostTest {
     assertThat(getLagMillis(machine)).isLessThan(2_000);
   }
 
+  @Test
+  void correctionOfAFastClockHidesNoSuspension() {
+    Machine machine = script.others.get(0);
+    machine.wallOffsetMillis = 3_600_000;
+    script.runForMillis(10_000);
+    script.isolateMachines(machine);
+
+    machine.wallOffsetMillis = 0;
+    machine.getProcess().suspendForMillis(17_000);
+    script.runForMillis(100);
+
+    assertThat(getLagMillis(machine)).isBetween(17_000L, 19_000L);
+  }
+
   private static long getLagMillis(Machine machine) {
     return ScriptedCluster.getStatus(machine)
         .picture()
