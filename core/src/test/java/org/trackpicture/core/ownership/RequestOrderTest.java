@@ -37,6 +37,22 @@ class RequestOrderTest extends SequencedTrack {
   }
 
   @Test
+  void repetitionOfADecisionWithoutAKeyIsSavedWhileItIsInForce() {
+    assertSaved(createEntry(1));
+    Request amendment =
+        new Request.Amendment(
+            ID, Request.NO_OPERATION_ID, createOrigin(2), false, null, true, "BANDIT");
+    assertSaved(amendment);
+    long version = getState().version();
+
+    assertThat(submitRequest(amendment)).isInstanceOf(Result.Saved.class);
+    assertThat(getState().version()).isEqualTo(version);
+
+    assertSaved(createAmendment(3, "VIPER"));
+    assertSuperseded(amendment);
+  }
+
+  @Test
   void manualEntriesAndDropsAreOrderedByTheMillisecond() {
     assertSaved(createEntry(1.01), createEntry(1.03));
     assertSuperseded(createDrop(1.02), createEntry(1.02));
