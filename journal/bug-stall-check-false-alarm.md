@@ -33,5 +33,5 @@ every second, and the checker reported a stall of 26.3 s.
 with the next report of a healthy post. Counting the saves of unhealthy posts instead would be too lenient: it would hide an owner
 that saves only its own post's reports.
 
-The lab now also lists each stall of over 5 s that is no violation, with its reason. The stalls of 28 and 60 s that `area-jamming` once had cannot be
+The lab now also lists each stall of over 5 s that is no violation, with its reason. Both rules were [later tightened](cause-of-a-drop.md#stalls-r56-r58). The stalls of 28 and 60 s that `area-jamming` once had cannot be
 explained afterwards, because their histories were not kept.

@@ -270,14 +270,16 @@ final class ConsoleAnalyzer {
     return latencies;
   }
 
+  /** A report does not count if this console's post is cut off before it can show it. */
   private Histogram measurePartitionReports() {
     Histogram latencies = new Histogram(3);
+    BitSet measuredReports = selectMeasuredReports(unhealthyIntervals);
     for (Interval partition : Availability.getSettledPartitions(context, console.postIndex())) {
       for (int index = 0; index < replay.reportShownMillis.length; index++) {
         int sentMillis = table.reportSentMillis[index];
         if (sentMillis >= partition.startMillis()
             && sentMillis <= partition.endMillis()
-            && replay.reportShownMillis[index] != ConsoleReplay.NOT_EXPECTED
+            && measuredReports.get(index)
             && table.savingPostIndexes[index] >= 0
             && context.health().isHealthy(table.savingPostIndexes[index], sentMillis, sentMillis)) {
           latencies.recordValue(getReportLatencyMillis(index));

@@ -498,6 +498,24 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void latencyInAPartitionOmitsTheOutageOfThePostThatIsCutOffNext() throws IOException {
+    history.addFault(10_000, "partition harrier others");
+    history.saveAndShow(new Update(2, 25_000));
+    Update last = new Update(3, 39_300);
+    history.submitUpdate(last, Outcome.SAVED, 39_300);
+    history.ospreyConsole.showUpdate(last, 40_100);
+    history.addFault(40_000, "end-partition");
+    history.addFault(40_050, "partition merlin others");
+    history.addFault(75_000, "end-partition");
+    history.merlinConsole.showUpdate(last, 76_000);
+
+    assertThat(
+            new FigureCalculator(assertViolations())
+                .calculateFigure(Figure.PARTITION_SUBMIT_TO_SHOWN_P99_MS))
+        .isEqualTo(800);
+  }
+
+  @Test
   void findsDropBeforeTheExpiry() throws IOException {
     Update update = new Update(1, 2000).withTrack("dropped");
     history.saveAndShow(update);
