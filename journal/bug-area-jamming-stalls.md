@@ -24,4 +24,4 @@ presumably of a wholly jammed group.
 because seeds 1 and 3 stay within the bound, at 4.1 and 3.9 s. No test shows the nine false takeovers.
 
 **The uncounted stalls (R58).** One simulated run with seed 56304, `--scale 0.03 --warmup 15 --duration 100`, had no stall over 3.2 s. The earlier runs with stalls of 28 and 60 s were not repeated,
-so a wholly jammed group remains their presumed cause. The checker prints its excuse for each such stall.
+but seed 2 with `--scale 0.01 --warmup 15 --duration 150` had five of 25 to 28 s. The checker named the group of each, and all of its members were jammed.

@@ -7,7 +7,7 @@ reports of the last second were shown only after that post's outage. They are ab
 
 **Fix.** This figure does so too.
 
-**Test.** `HistoryCheckerTest.latencyInAPartitionOmitsTheOutageOfThePostThatIsCutOffNext` measured 36.7 s, and now 0.8 s. The full-size run was not repeated.
+**Test.** `HistoryCheckerTest.latencyInAPartitionOmitsTheOutageOfThePostThatIsCutOffNext` measured 36.7 s, and now 0.8 s. A simulated `area-jamming` at 1% of its load has 2.4 s. The full-size run was not repeated.
 Its radio's p99 of 11.5 s belongs to [the busy radio's lag](bug-busy-radio-lags.md).
 
 **Cost.** None.

@@ -1,7 +1,7 @@
 # R69: two bugs of clocks that the simulator had stopped reaching
 
 **Found by** running `MergeWorkload` during `SuccessiveWrongClocks` again. It had been switched off after a failing seed, which left that phase without any load.
-Two of 36 seeds with merges and that phase failed. Neither was shown on real processes.
+Two of 36 seeds with merges and that phase failed. With the fixes, 100 of 100 pass. Neither bug was shown on real processes.
 
 ## Cluster time follows three successive wrong clocks
 

@@ -225,10 +225,11 @@ final class ClusterClock {
   /**
    * A disputed step waits until all readings are renewed, because one can be of a clock that is now
    * right. For the same reason, the wait starts again with each further clock that calls for it.
-   * Even if all readings agree, they can be of successive wrong clocks, so a peer's cluster time must
-   * confirm the step.
+   * Even if all readings agree, they can be of successive wrong clocks, so a peer's cluster time
+   * must confirm the step.
    */
-  private void followOffset(long newOffsetMillis, Map<Integer, Long> wallOffsetsByPostId, List<ClockReading> readings) {
+  private void followOffset(
+      long newOffsetMillis, Map<Integer, Long> wallOffsetsByPostId, List<ClockReading> readings) {
     long nowMillis = clock.getMonotonicMillis();
     pendingOffsetMillis = newOffsetMillis;
     stepPendingSinceMillis = Math.min(stepPendingSinceMillis, nowMillis);

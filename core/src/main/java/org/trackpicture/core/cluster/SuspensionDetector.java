@@ -7,8 +7,8 @@ import org.trackpicture.core.link.ClockReading;
 /**
  * A forward jump of the wall clock is either a step, or a suspension in which the monotonic clock
  * stopped. It counts as a suspension until cluster time has followed all of it, or a peer has
- * confirmed the unchanged cluster time. The correction of a fast clock can hide a suspension, so after a
- * backward jump, all that the wall clock is still ahead counts as one.
+ * confirmed the unchanged cluster time. The correction of a fast clock can hide a suspension, so
+ * after a backward jump, all that the wall clock is still ahead counts as one.
  */
 final class SuspensionDetector {
   private static final long MIN_JUMP_MILLIS = 1_000;

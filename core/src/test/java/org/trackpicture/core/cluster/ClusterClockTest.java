@@ -1,10 +1,10 @@
 package org.trackpicture.core.cluster;
 
-import org.trackpicture.core.host.Clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.ClockReading;
 import org.trackpicture.core.link.ClockStatus;
 
@@ -32,7 +32,8 @@ class ClusterClockTest {
   /** Each peer's clock was wrong at its last status, and this post's clock is wrong now. */
   @ParameterizedTest
   @CsvSource({"0, 0", "3600000, 3600000"})
-  void followsAllClocksAtOnceOnlyIfAPeersClusterTimeAgrees(long peerOffsetMillis, long expectedMillis) {
+  void followsAllClocksAtOnceOnlyIfAPeersClusterTimeAgrees(
+      long peerOffsetMillis, long expectedMillis) {
     ScriptedPost post = new ScriptedPost(0);
     Clock steppedClock =
         new Clock() {

@@ -160,8 +160,7 @@ public final class Simulation {
       }
       if (seed % MAJORITY_LOSS_SEED_INTERVAL == 0) runMajorityLoss();
       else if (seed % ROLLBACK_SEED_INTERVAL == 4) runQuorumRollback();
-      else if (seed % WRONG_CLOCKS_SEED_INTERVAL == 0)
-        runLastPhase(this::injectWrongClocks);
+      else if (seed % WRONG_CLOCKS_SEED_INTERVAL == 0) runLastPhase(this::injectWrongClocks);
       else if (cluster.settings.expiryMillis() < ClusterLayout.DEFAULT_EXPIRY_MILLIS)
         runLastPhase(machines -> new LongOutage(cluster, workload, machines).injectFaults());
     } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
