@@ -8,6 +8,9 @@
 
 **Fix.** All requests keep their order of arrival. A track with a waiting name keeps its first reports, and a refused name is retried only behind an earlier report.
 
-**Test.** `FeedSubmitterTest.nameKeepsItsOrderAmongTheReports`.
+A later run lost a name that arrived 2 s before the outage ended. A cut-off post still attempted each new request, and such an attempt can reach the owner ahead of the
+waiting entry. A request behind an entry, and a name behind a report, now wait without an attempt, and are shown in the contact.
+
+**Tests.** `FeedSubmitterTest.nameKeepsItsOrderAmongTheReports` and `OutboxApiTest.cutOffPostAttemptsNoFeedRequestAheadOfAnEntryButShowsIt`.
 
 **Cost.** Under overload, a track with a waiting name keeps three reports instead of one.

@@ -22,6 +22,9 @@ own alert. For the same reason, the first record after a restart never declares 
 also let a restarted decoder continue the picture's signal without a new alert. That lost a second 7700 whose predecessor's cancellation was still waiting. It
 stored no ended signals either, so a second 1200 ended an officer's emergency. The random histories found both.
 
+The histories' other differences came from their script, whose restart delays the later steps by over 10 s. That passes the 30 s for which a position carries a squawk, and the
+time for which one source keeps a track. They went away when the connected post got the same delays.
+
 **Rejected.** A request that an owner keeps without a position needs a new format, and a cut-off post cannot read it back. Storing every name that was ever heard
 would rewrite megabytes for each new vessel, so only names that no position has carried are stored.
 

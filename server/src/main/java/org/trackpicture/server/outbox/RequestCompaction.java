@@ -1,5 +1,7 @@
 package org.trackpicture.server.outbox;
 
+import java.util.stream.Stream;
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -61,6 +63,33 @@ record RequestCompaction(Precision precision) {
       redundant.addAll(names.subList(1, names.size() - 1));
     }
     return redundant;
+  }
+
+  /**
+   * After omitted reports, an owner gives a track to the source that it hears first. So the report
+   * at which the track's contact is {@code shown} overtakes other sources' ordinary reports.
+   */
+  List<PendingRequest> advanceShownReport(List<PendingRequest> requests, TrackState shown) {
+    List<PendingRequest> ordered = new ArrayList<>(requests);
+    int ownCount = 0;
+    for (int index = 0; index < ordered.size(); index++) {
+      if (ordered.get(index).request instanceof Request.Report report
+          && report.source().equals(shown.attributes().source())
+          && ++ownCount >= CONFIRMATION_COUNT
+          && report.observation().time() == shown.observation().time()) {
+        for (int next = index; canOvertake(report, ordered.get(next - 1).request); next--) {
+          Collections.swap(ordered, next - 1, next);
+        }
+      }
+    }
+    return ordered;
+  }
+
+  private boolean canOvertake(Request.Report report, Request earlier) {
+    return earlier instanceof Request.Report other
+        && !other.source().equals(report.source())
+        && Stream.of(report, other).noneMatch(each -> each.isAlert() || each.quality().startsTrack())
+        && isContinuedBy(other, report);
   }
 
   /**

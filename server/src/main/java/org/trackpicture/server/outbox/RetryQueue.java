@@ -1,5 +1,6 @@
 package org.trackpicture.server.outbox;
 
+import org.trackpicture.server.fanout.LocalContact;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -146,12 +147,18 @@ public final class RetryQueue implements AutoCloseable {
     List<PendingRequest> ordered = new ArrayList<>();
     for (PendingRequest pending : requests) {
       String trackId = pending.request.trackId();
-      if (mayReachOwner(status, trackId)) {
-        long maxSequenceNumber = waitingEntries.getMaxSequenceNumber(trackId);
-        if (pending.sequenceNumber > maxSequenceNumber && !pending.isAlert()) {
-          table.onResult(pending, new Result.Unknown(), true);
-          continue;
+      long maxSequenceNumber = waitingEntries.getMaxSequenceNumber(trackId);
+      boolean mayReachOwner = mayReachOwner(status, trackId);
+      // An attempt during an outage arrives too, if that ends before the attempt's timeout.
+      if ((pending.sequenceNumber > maxSequenceNumber && !pending.isAlert())
+          || (!mayReachOwner && isNameBehindReport(pending))) {
+        if (!mayReachOwner) {
+          contacts.addAcceptedRequests(List.of(pending.request));
         }
+        table.onResult(pending, new Result.Unknown(), true);
+        continue;
+      }
+      if (mayReachOwner) {
         // A full link must not get each report twice.
         ordered.addAll(
             takeRetries(trackId, maxSequenceNumber, earlier -> !RetryTable.isOverloaded(earlier)));
@@ -294,7 +301,10 @@ public final class RetryQueue implements AutoCloseable {
     table.reviewRequests(trackId, this::findObsolete);
     List<PendingRequest> requests = table.takeRequests(trackId, maxSequenceNumber, filter);
     requests.forEach(pending -> pending.listener.onRetry());
-    return requests;
+    LocalContact contact = requests.isEmpty() ? null : contacts.findContact(trackId);
+    return contact == null
+        ? requests
+        : new RequestCompaction(settings.precision()).advanceShownReport(requests, contact.state());
   }
 
   /**
@@ -384,10 +394,12 @@ public final class RetryQueue implements AutoCloseable {
     if (Attempts.needsCorrection(refused, pending.acceptedAt)) {
       return true;
     }
-    // A name is invalid until its track exists, which a pending report can bring about.
-    return refused.reason() == RefusalReason.INVALID
-        && pending.request instanceof Request.Naming
-        && table.containsReportBefore(pending);
+    return refused.reason() == RefusalReason.INVALID && isNameBehindReport(pending);
+  }
+
+  /** A name is invalid until its track exists, which a pending report can bring about. */
+  private boolean isNameBehindReport(PendingRequest pending) {
+    return pending.request instanceof Request.Naming && table.containsReportBefore(pending);
   }
 
   /** An attempt that an outage has met gets its results only after 4.5 s. */

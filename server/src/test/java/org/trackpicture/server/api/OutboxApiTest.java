@@ -106,6 +106,18 @@ class OutboxApiTest extends ApiFixture {
         .containsExactly(first, "entry", second, "entry", name);
   }
 
+  /** An attempt can still reach its owner if the outage ends within 4.5 s. */
+  @Test
+  void cutOffPostAttemptsNoFeedRequestAheadOfAnEntryButShowsIt() throws Exception {
+    addEntry(BODY, -4_000);
+    submitFromFeed(new Request.Naming("kestrel/voice", "ais", "ANNA", post.nowMillis));
+    post.fanOut.awaitCycle().join();
+
+    assertThat(post.requests).isEmpty();
+    assertThat(post.fanOut.getLocalContacts().findContact("kestrel/voice").state().attributes()
+        .facts().facts().findSource("ais")).isNotNull();
+  }
+
   @Test
   void newFeedReportWaitsForAnEntryButNotForAStalledOutbox() throws Exception {
     addEntry(BODY, -4_000);

@@ -1,5 +1,7 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.testing.ExpectedFailure;
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
@@ -105,6 +107,47 @@ class FeedSubmitterTest {
       }
     }
     assertThat(lastResults).hasSize(3_000 * 9);
+  }
+
+  /** Two or three biased sensors report an aircraft, with their own intervals and accuracies. */
+  @Test
+  void retryEndsAtTheSensorsPositionThatTheContactShows() {
+    post.fanOut.startThread(post);
+    for (int seed = 0; seed < 60; seed++) {
+      String trackId = "u" + seed;
+      List<Request> reports = createSensorReports(trackId, new Random(seed));
+      int savedCount = reports.size() / 5;
+      List<Request> unsaved = reports.subList(savedCount, reports.size());
+      List<Request> requests = new ArrayList<>(reports.subList(0, savedCount));
+      post.fanOut.onTrack(sequenceRequests(requests));
+      post.fanOut.findTrack(trackId, false).join();
+      refuseRequests();
+      post.unreachableShard = SETTINGS.shardMap().getShard(trackId);
+      unsaved.forEach(this::submitRequest);
+      post.fanOut.getLocalContacts().addAcceptedRequests(unsaved);
+      post.fanOut.findTrack(trackId, false).join();
+      TrackState shown = post.fanOut.getLocalContacts().findContact(trackId).state();
+      requests.addAll(retryRequests());
+
+      assertThat(sequenceRequests(requests).observation().time())
+          .as("seed %d", seed)
+          .isEqualTo(shown.observation().time());
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "retry-omits-reports", message = "latitude after the overload")
+  void overloadDoesNotLoseAConfirmedRelocation() {
+    post.refusalReason = RefusalReason.OVERLOADED;
+    for (int second = -50; second < -45; second++) {
+      submitRequest(createFix(second, 55, 10));
+    }
+    List<Request> requests = new ArrayList<>(List.of(createFix(-51, 54, 10)));
+    requests.addAll(retryRequests());
+
+    assertThat(SETTINGS.precision().toDegrees(sequenceRequests(requests).observation().latitude()))
+        .as("latitude after the overload")
+        .isCloseTo(55, within(0.0002));
   }
 
   @Test
@@ -502,6 +545,32 @@ class FeedSubmitterTest {
     post.close();
   }
 
+  private static List<Request> createSensorReports(String trackId, Random random) {
+    List<Request.Report> reports = new ArrayList<>();
+    int durationMillis = 30_000 + random.nextInt(120_000);
+    for (int sensor = 2 + random.nextInt(2); sensor > 0; sensor--) {
+      int intervalMillis = List.of(1_000, 2_000, 4_000, 5_000).get(random.nextInt(4));
+      double latitude = 54 + 0.001 * random.nextGaussian();
+      double errorMetres = List.of(30, 50, 100).get(random.nextInt(3));
+      for (int millis = random.nextInt(intervalMillis); millis < durationMillis; millis += intervalMillis) {
+        reports.add(
+            new SensorReport(
+                    trackId,
+                    NOW_MILLIS - durationMillis + millis,
+                    latitude + 1.8e-6 * millis,
+                    18,
+                    0,
+                    200,
+                    0,
+                    new Description(Domain.AIR, null, null, null),
+                    Quality.NONE.withAccuracy(new Accuracy(errorMetres, Double.NaN, Double.NaN, Double.NaN)))
+                .toRequest(Precision.STANDARD, "sensor-" + sensor));
+      }
+    }
+    reports.sort(Comparator.comparingLong(report -> report.getTimeMillis(Precision.STANDARD)));
+    return List.copyOf(reports);
+  }
+
   private static Request createRandomRequest(Random random, int second) {
     String source = List.of("radar", "observer", "device").get(random.nextInt(3));
     String label = random.nextBoolean() ? null : "L" + random.nextInt(2);
@@ -561,7 +630,7 @@ class FeedSubmitterTest {
     ShardLog log = new ShardLog();
     Sequencer sequencer = new Sequencer(SETTINGS, log, 1, 0, () -> 1_000, new ObservationHistory());
     requests.forEach(request -> sequencer.sequenceRequest(request, NOW_MILLIS));
-    return log.getTrack("u");
+    return log.getTrack(requests.get(0).trackId());
   }
 
   private void refuseRequests(Request... requests) {
