@@ -1,14 +1,14 @@
 package org.trackpicture.server.outbox;
 
-import java.util.stream.Stream;
-import java.util.Collections;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
@@ -88,7 +88,8 @@ record RequestCompaction(Precision precision) {
   private boolean canOvertake(Request.Report report, Request earlier) {
     return earlier instanceof Request.Report other
         && !other.source().equals(report.source())
-        && Stream.of(report, other).noneMatch(each -> each.isAlert() || each.quality().startsTrack())
+        && Stream.of(report, other)
+            .noneMatch(each -> each.isAlert() || each.quality().startsTrack())
         && isContinuedBy(other, report);
   }
 

@@ -1,6 +1,5 @@
 package org.trackpicture.server.outbox;
 
-import org.trackpicture.server.fanout.LocalContact;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,6 +20,7 @@ import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.fanout.LocalContacts;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.post.Refusals;

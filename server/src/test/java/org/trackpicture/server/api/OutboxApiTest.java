@@ -114,8 +114,16 @@ class OutboxApiTest extends ApiFixture {
     post.fanOut.awaitCycle().join();
 
     assertThat(post.requests).isEmpty();
-    assertThat(post.fanOut.getLocalContacts().findContact("kestrel/voice").state().attributes()
-        .facts().facts().findSource("ais")).isNotNull();
+    assertThat(
+            post.fanOut
+                .getLocalContacts()
+                .findContact("kestrel/voice")
+                .state()
+                .attributes()
+                .facts()
+                .facts()
+                .findSource("ais"))
+        .isNotNull();
   }
 
   @Test

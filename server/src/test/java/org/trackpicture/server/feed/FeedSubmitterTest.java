@@ -1,7 +1,5 @@
 package org.trackpicture.server.feed;
 
-import org.trackpicture.testing.ExpectedFailure;
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
@@ -11,6 +9,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +45,7 @@ import org.trackpicture.server.metrics.FeedCounters;
 import org.trackpicture.server.outbox.RetryQueue;
 import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.storage.SnapshotFile;
+import org.trackpicture.testing.ExpectedFailure;
 
 class FeedSubmitterTest {
   private static final int CAPACITY_BYTES = 1 << 20;
@@ -552,7 +552,9 @@ class FeedSubmitterTest {
       int intervalMillis = List.of(1_000, 2_000, 4_000, 5_000).get(random.nextInt(4));
       double latitude = 54 + 0.001 * random.nextGaussian();
       double errorMetres = List.of(30, 50, 100).get(random.nextInt(3));
-      for (int millis = random.nextInt(intervalMillis); millis < durationMillis; millis += intervalMillis) {
+      for (int millis = random.nextInt(intervalMillis);
+          millis < durationMillis;
+          millis += intervalMillis) {
         reports.add(
             new SensorReport(
                     trackId,
@@ -563,7 +565,8 @@ class FeedSubmitterTest {
                     200,
                     0,
                     new Description(Domain.AIR, null, null, null),
-                    Quality.NONE.withAccuracy(new Accuracy(errorMetres, Double.NaN, Double.NaN, Double.NaN)))
+                    Quality.NONE.withAccuracy(
+                        new Accuracy(errorMetres, Double.NaN, Double.NaN, Double.NaN)))
                 .toRequest(Precision.STANDARD, "sensor-" + sensor));
       }
     }
