@@ -6,7 +6,7 @@
 
 **Cause.** The binary stream wrote the length modulo 16 bits.
 
-**Fix.** Such a record keeps 16 conflicts, 16 claims and the 16 most restrictive markings, and counts the others in `omitted_statement_count`, which the
+**Fix.** Such a record keeps 12 conflicts, 12 claims and the 12 most restrictive markings, and counts the others in `omitted_statement_count`, which the
 console shows. A longer length field was rejected, because it needs a new subprotocol and leaves the released ones broken.
 
 **Test.** `TrackFieldsApiTest.detailsThatExceedTheirLengthFieldOmitStatements`.

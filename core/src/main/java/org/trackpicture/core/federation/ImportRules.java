@@ -1,5 +1,6 @@
 package org.trackpicture.core.federation;
 
+import org.trackpicture.core.track.Markings;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,7 +107,9 @@ final class ImportRules {
       Statement statement, String source, UnaryOperator<String> detailFilter) {
     for (Field field : Field.ALL) {
       if (statement.values().getValue(field) instanceof String text) {
-        checkText(text);
+        require(
+            isValid(text, field == Field.MARKING ? Markings.MAX_JOINED_BYTES : MAX_TEXT_BYTES),
+            field + " is too long or has a control character");
         require(
             field != Field.COT_TYPE || !Attributes.isAlertType(text),
             "a track has an alert's type");
@@ -224,9 +227,13 @@ final class ImportRules {
   }
 
   private static boolean isValid(String text) {
+    return isValid(text, MAX_TEXT_BYTES);
+  }
+
+  private static boolean isValid(String text, int maxByteCount) {
     return text.chars()
             .noneMatch(character -> Character.isISOControl(character) || character >= 0xFFFE)
-        && text.getBytes(StandardCharsets.UTF_8).length <= MAX_TEXT_BYTES;
+        && text.getBytes(StandardCharsets.UTF_8).length <= maxByteCount;
   }
 
   static void require(boolean condition, String problem) {

@@ -22,6 +22,9 @@ import org.trackpicture.core.facts.TrackFacts;
  * @param markings the distinct security markings, the most restrictive first
  */
 public record Markings(List<String> markings, boolean isExercise) {
+  /** The limit for a text of {@link #formatMarkings} that is an input again. */
+  public static final int MAX_JOINED_BYTES = 512;
+
   private static final Markings NONE = new Markings(List.of(), false);
   private static final String SEPARATOR = " + ";
 
@@ -100,7 +103,7 @@ public record Markings(List<String> markings, boolean isExercise) {
             .toList();
   }
 
-  private static Stream<String> splitMarking(String marking) {
+  public static Stream<String> splitMarking(String marking) {
     return Arrays.stream(marking.split(" \\+ ", -1));
   }
 

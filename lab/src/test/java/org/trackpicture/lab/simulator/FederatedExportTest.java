@@ -293,6 +293,24 @@ class FederatedExportTest extends FederatedClusters {
   }
 
   @Test
+  void trackCrossesWithMarkingsThatTogetherExceedTheLimitOfOne() {
+    List<String> markings =
+        List.of("SECRET REL TO " + "A".repeat(100), "RESTRICTED REL TO " + "B".repeat(100));
+    connectClusters(TrackFilter.ALL);
+    setFilter(TrackFilter.ALL, markings);
+    saveReport(alpha, "p", 0, FRIEND.withValue(Field.MARKING, markings.get(0)));
+    saveReport(alpha, "q", 0, FRIEND.withValue(Field.MARKING, markings.get(1)));
+
+    mergeTracks(alpha, "q", "p");
+
+    waitUntil(
+        () ->
+            isShown(bravo, "alpha:p")
+                && String.join(" + ", markings)
+                    .equals(getAttributes(bravo, "alpha:p").values().marking()));
+  }
+
+  @Test
   void trackWithTwoListedMarkingsCarriesBothAndCanBeAmended() {
     connectClusters(TrackFilter.ALL);
     List<String> markings = List.of("releasable", "SECRET");

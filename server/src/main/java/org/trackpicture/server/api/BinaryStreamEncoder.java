@@ -21,8 +21,8 @@ final class BinaryStreamEncoder implements StreamEncoder {
   private static final int MAX_TEXT_BYTES = 255;
   private static final int MAX_DETAILS_BYTES = 65_535;
 
-  /** A conflict or a claim has under 1,500 bytes. */
-  private static final int REDUCED_STATEMENT_COUNT = 16;
+  /** A conflict or a claim has under 2,200 bytes. */
+  private static final int REDUCED_STATEMENT_COUNT = 12;
 
   private final StreamMessages messages;
   private final OutputBuffer json = new OutputBuffer();

@@ -204,7 +204,7 @@ final class ReportBuilder {
   private Description readFurtherValues() {
     return Description.NONE
         .withValue(Field.EXERCISE, readText(ReportField.EXERCISE, ValueSpellings::parseExercise))
-        .withValue(Field.MARKING, readShortText(ReportField.MARKING))
+        .withValue(Field.MARKING, readText(ReportField.MARKING, ReportFields::checkMarking))
         .withValue(
             Field.SQUAWK,
             optional.readValue(() -> readText(ReportField.SQUAWK, TransponderIds::parseSquawk)))

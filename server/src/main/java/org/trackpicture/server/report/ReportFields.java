@@ -1,5 +1,6 @@
 package org.trackpicture.server.report;
 
+import org.trackpicture.core.track.Markings;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -42,6 +43,12 @@ public final class ReportFields {
   /** Checks a marking, a team or a role. An empty one retracts its source's earlier value. */
   public static String checkShortText(String field, String text) {
     return isInvisible(text) ? "" : checkText(field, text.strip(), MAX_LABEL_BYTES);
+  }
+
+  /** As {@link #checkShortText}, for a report's marking, which an output can have joined. */
+  static String checkMarking(String text) {
+    Markings.splitMarking(text).forEach(marking -> checkShortText("marking", marking));
+    return isInvisible(text) ? "" : checkText("marking", text, Markings.MAX_JOINED_BYTES);
   }
 
   /** Returns whether {@code text} would show as nothing: spaces and zero-width characters only. */

@@ -1,5 +1,6 @@
 package org.trackpicture.server.api;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -55,6 +56,15 @@ class TrackDetailsApiTest extends ApiFixture {
       assertThat(sendGet("/v1/tracks", "Accept", mediaType).text())
           .contains("\"SECRET + UNCLASSIFIED\"");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 120, saved", "1, 129, refused", "5, 120, refused"})
+  void joinedMarkingOfAnOutputIsReadBack(int count, int byteCount, String expectedStatus)
+      throws Exception {
+    String marking = String.join(" + ", Collections.nCopies(count, "S".repeat(byteCount)));
+    assertThat(submitReports(formatReport("a", 0, 1, "\"marking\":\"" + marking + "\"")).text())
+        .contains(expectedStatus);
   }
 
   @Test
