@@ -12,7 +12,9 @@ revocation without a quorum is not in it. The repetition of a lost revocation ha
 **Fix.** `admin revoke` adds each accepted revocation to that file, and only a roster that has it removes it. The second way to remove one is deleted.
 Recording it before the command was rejected, because a revocation that the cluster refuses for good would then fail every later `update-bundles`.
 
-**Test.** `AdminCommandsTest.revocationIsRepeatedUntilARosterHasIt`. The scripted post of
+Both commands also repeated the revocations only if every shard saved in time, and said nothing otherwise. They now repeat them in either case.
+
+**Tests.** `AdminCommandsTest.revocationIsRepeatedUntilARosterHasIt` and `revocationIsRepeatedAlthoughAShardStaysStopped`. The scripted post of
 `undoOfAForcedRosterRepeatsItsRevocationsUntilTheySucceed` now adds the revocation to its roster, as a real one does.
 
 **Cost.** `update-bundles` repeats a revocation that still waits for a quorum.

@@ -42,9 +42,12 @@ final class ForceRosterCommand implements Callable<Integer> {
       return 0;
     }
     RosterClient.changeRoster(connection, client, "force-roster", body);
-    shardWait.waitUntilAllShardsSave(
-        client, "have no owner; they wait until every survivor is reachable");
-    LostRevocations.repeatRevocations(connection);
+    try {
+      shardWait.waitUntilAllShardsSave(
+          client, "have no owner; they wait until every survivor is reachable");
+    } finally {
+      LostRevocations.repeatRevocations(connection);
+    }
     return 0;
   }
 }

@@ -41,9 +41,12 @@ final class RestoreCommand implements Callable<Integer> {
       System.out.println(client.executeAdminCommand("restore", body));
     } else {
       RosterClient.changeRoster(connection, client, "restore", body);
-      shardWait.waitUntilAllShardsSave(
-          client, "have no owner; they wait until every post that took part is reachable");
-      LostRevocations.repeatRevocations(connection);
+      try {
+        shardWait.waitUntilAllShardsSave(
+            client, "have no owner; they wait until every post that took part is reachable");
+      } finally {
+        LostRevocations.repeatRevocations(connection);
+      }
     }
     return 0;
   }

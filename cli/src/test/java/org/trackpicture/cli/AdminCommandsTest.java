@@ -55,6 +55,7 @@ class AdminCommandsTest {
     volatile boolean hasReceivedToken;
     volatile boolean isConnected = true;
     volatile int lagMillis;
+    volatile String peers = "";
     volatile String posts = "";
     volatile String shards = "";
     volatile String alarms = "";
@@ -84,11 +85,12 @@ class AdminCommandsTest {
         ByteWriter writer = new ByteWriter();
         roster.writeTo(writer);
         String answer =
-            "{'post':'%s','connected':%b,'lag_ms':%d,'posts':[%s],'shards':[%s],'alarms':[%s],'revoked_posts':[%s],'roster':'%s'}"
+            "{'post':'%s','connected':%b,'lag_ms':%d,'peers':[%s],'posts':[%s],'shards':[%s],'alarms':[%s],'revoked_posts':[%s],'roster':'%s'}"
                 .formatted(
                     name,
                     isConnected,
                     lagMillis,
+                    peers,
                     posts,
                     shards,
                     alarms,
@@ -253,6 +255,19 @@ class AdminCommandsTest {
     roster = roster.withMembers(1, roster.posts(), List.of("laptop"));
     assertThat(runCommand("admin update-bundles")).isZero();
     assertThat(second.commandBodies).containsExactly("{\"credential\":\"laptop\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restore", "force-roster"})
+  void revocationIsRepeatedAlthoughAShardStaysStopped(String command) {
+    assertThat(runCommand("admin revoke token viewer")).isZero();
+    first.commandBodies.clear();
+    first.peers = "{}";
+    first.shards = "{'owner_alive':false}";
+
+    assertThat(runCommand("admin " + command + " --timeout 0 --post kestrel")).isOne();
+
+    assertThat(first.commandBodies).endsWith("{\"credential\":\"viewer\"}");
   }
 
   @ParameterizedTest

@@ -1,6 +1,5 @@
 package org.trackpicture.core.federation;
 
-import org.trackpicture.core.track.Markings;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +20,7 @@ import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Markings;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;

@@ -1,12 +1,12 @@
 package org.trackpicture.server.report;
 
-import org.trackpicture.core.track.Markings;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Markings;
 
 /** Checks of single fields. Each throws {@link InvalidReportException}. */
 public final class ReportFields {
