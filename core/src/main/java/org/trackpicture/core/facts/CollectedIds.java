@@ -29,6 +29,11 @@ final class CollectedIds {
     return timesByHash.isEmpty() ? ABSENT : timesByHash.get(Hashes.hashText(trackId));
   }
 
+  /** Returns 0 if the table lacks {@code key}; see {@link CollectedEndings}. */
+  long findTimeMillis(long key) {
+    return timesByHash.get(key);
+  }
+
   void addEntry(CollectedId entry) {
     if (entry.timeMillis() > timesByHash.get(entry.idHash())) {
       timesByHash.put(entry.idHash(), entry.timeMillis());

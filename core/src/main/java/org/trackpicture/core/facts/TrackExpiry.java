@@ -141,6 +141,7 @@ final class TrackExpiry {
     batch.collectTombstone(tombstone);
     versions.admission.idPositions.removeTrack(tombstone.id());
     batch.addRecord(new CollectedId(Hashes.hashText(tombstone.id()), endedAtMillis));
+    CollectedEndings.createEntries(tombstone.id(), facts).forEach(batch::addRecord);
     versions.quota.onCollected(tombstone);
   }
 
