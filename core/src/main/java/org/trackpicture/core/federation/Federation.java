@@ -50,6 +50,9 @@ public final class Federation {
   private UnaryOperator<String> detailFilter = detail -> detail;
   private long pictureLagMillis = -1;
 
+  /** The rate of this post's link for which the gateways' links were created. */
+  private int linkKbps;
+
   public Federation(LocalCluster cluster, ClusterView view, Messenger messenger) {
     this.view = view;
     this.cluster = cluster;
@@ -98,10 +101,10 @@ public final class Federation {
       return;
     }
     long nowMillis = cluster.clock().getMonotonicMillis();
-    if (!rosterFederates.equals(federates)) {
+    boolean isRefreshDue = refreshInterval.isDue(nowMillis, TimeBase.RELAY_HEARTBEAT_MILLIS);
+    if (!rosterFederates.equals(federates) || (isRefreshDue && hasOtherRate())) {
       applyFederates(rosterFederates, nowMillis);
     }
-    boolean isRefreshDue = refreshInterval.isDue(nowMillis, TimeBase.RELAY_HEARTBEAT_MILLIS);
     if (isRefreshDue) {
       assignRevokedFederates();
     }
@@ -113,7 +116,7 @@ public final class Federation {
         boolean hasOtherImporter =
             nowMillis - state.otherImporterMillis <= GatewayLink.TIMEOUT_MILLIS;
         state.gateway.runDueTasks(
-            pictureLagMillis, hasOtherImporter ? state.otherImporterId : -1, nowMillis);
+            hasFasterGateway(state.gateway.federate) ? -1 : pictureLagMillis, hasOtherImporter ? state.otherImporterId : -1, nowMillis);
         if (isRefreshDue) {
           sendStatus(state, state.gateway, nowMillis);
         }
@@ -121,12 +124,34 @@ public final class Federation {
     }
   }
 
+  /** A gateway that has fallen or relocated to a radio serves only if no other can. */
+  private boolean hasFasterGateway(Federate federate) {
+    return view.isDegraded(cluster.postId())
+        && view.getRoster().posts().stream()
+            .filter(post -> federate.localGatewayNames().contains(post.name()))
+            .anyMatch(post -> view.isReachable(post.id()) && !view.isDegraded(post.id()));
+  }
+
+  private int getPresentKbps() {
+    int postId = cluster.postId();
+    return view.isDegraded(postId)
+        ? view.getLinkKbps(postId)
+        : cluster.roster().get().getPost(postId).linkKbps();
+  }
+
+  private boolean hasOtherRate() {
+    long presentKbps = getPresentKbps();
+    return presentKbps > 2L * linkKbps || 2 * presentKbps < linkKbps;
+  }
+
   /**
    * A changed federate gets new links, so nothing that an earlier filter selected is sent. So does
-   * each one after a federate is added, whose name changes the conversion of ids.
+   * each one after a federate is added, whose name changes the conversion of ids, and after this
+   * post's rate has changed.
    */
   private void applyFederates(List<Federate> newFederates, long nowMillis) {
-    boolean hasOtherNames = newFederates.size() != federates.size();
+    boolean renewsAll = newFederates.size() != federates.size() || hasOtherRate();
+    linkKbps = renewsAll ? getPresentKbps() : linkKbps;
     federates = newFederates;
     String postName = cluster.roster().get().getPost(cluster.postId()).name();
     statesByName.keySet().retainAll(federates.stream().map(Federate::name).toList());
@@ -134,10 +159,10 @@ public final class Federation {
     for (Federate federate : federates) {
       State state = statesByName.computeIfAbsent(federate.name(), unused -> new State());
       state.asOfMillis = state.status == null ? nowMillis : state.asOfMillis;
-      if (hasOtherNames || state.gateway == null || !state.gateway.federate.equals(federate)) {
+      if (renewsAll || state.gateway == null || !state.gateway.federate.equals(federate)) {
         state.gateway =
             federate.localGatewayNames().contains(postName) && !federate.isRevoked()
-                ? new Gateway(cluster, federate, detailFilter)
+                ? new Gateway(cluster, federate, linkKbps, detailFilter)
                 : null;
       }
       if (state.gateway != null) {
@@ -163,7 +188,7 @@ public final class Federation {
                 .stream()
                 .anyMatch(post -> post.id() == postId);
         if (isAssigned != (state.gateway != null)) {
-          state.gateway = isAssigned ? new Gateway(cluster, federate, detailFilter) : null;
+          state.gateway = isAssigned ? new Gateway(cluster, federate, linkKbps, detailFilter) : null;
         }
       }
     }
@@ -175,7 +200,6 @@ public final class Federation {
     return picture.caughtUp()
             && picture.lagMillis() <= MAX_PICTURE_LAG_MILLIS
             && view.hasQuorumContact()
-            && !view.isDegraded(view.getLocalPostId())
         ? Math.max(0, picture.lagMillis())
         : -1;
   }

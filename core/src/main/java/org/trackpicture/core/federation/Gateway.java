@@ -23,13 +23,13 @@ final class Gateway {
   private long nextSubscriptionMillis;
   private long lastRunMillis;
 
-  Gateway(LocalCluster cluster, Federate federate, UnaryOperator<String> detailFilter) {
+  Gateway(LocalCluster cluster, Federate federate, int localKbps, UnaryOperator<String> detailFilter) {
     this.cluster = cluster;
     this.federate = federate;
     this.detailFilter = detailFilter;
     links =
         federate.gateways().stream()
-            .map(remote -> new GatewayLink(cluster, federate, remote))
+            .map(remote -> new GatewayLink(cluster, federate, localKbps, remote))
             .toList();
   }
 

@@ -55,11 +55,10 @@ final class GatewayLink implements LinkListener {
   /** The time until which the received bytes would occupy a link of twice the rate. */
   private long busyUntilMicros;
 
-  GatewayLink(LocalCluster cluster, Federate federate, Federate.Gateway remote) {
+  GatewayLink(LocalCluster cluster, Federate federate, int localKbps, Federate.Gateway remote) {
     this.cluster = cluster;
     this.federate = federate;
     publicKey = remote.publicKey();
-    int localKbps = cluster.roster().get().getPost(cluster.postId()).linkKbps();
     linkKbps =
         Math.max(1, Math.min(MAX_KBPS, Math.min(localKbps, remote.linkKbps()) / RATE_DIVISOR));
     peerId = federate.localName().compareTo(federate.name()) < 0 ? 1 : 0;
