@@ -182,7 +182,7 @@ public final class PeerDirectory {
     return profile.protocolVersion();
   }
 
-  /** Returns the running posts whose cluster version this build does not implement. */
+  /** Returns the running posts whose cluster version prevents a session with this one. */
   public synchronized Map<String, Integer> getOtherVersionsByPostName() {
     return new TreeMap<>(otherVersionsByPostName);
   }

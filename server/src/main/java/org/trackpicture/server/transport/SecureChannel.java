@@ -85,7 +85,7 @@ final class SecureChannel {
     return handshakeCount;
   }
 
-  /** Returns the version that the peer has recently proved, if this build lacks it. */
+  /** Returns the version that the peer has recently proved, if that prevents a session. */
   @Nullable Integer findUnsupportedVersion(long nowMillis) {
     long ageMillis = nowMillis - otherVersionMillis;
     return ageMillis <= VERSION_TIMEOUT_MILLIS
@@ -204,6 +204,11 @@ final class SecureChannel {
       if (!handshake.readPacket(packet)) {
         socket.countDrop(DropReason.UNAUTHENTIC);
         return;
+      }
+      // Unless a session follows, the peer's build lacks this post's version.
+      if (Handshake.readVersion(packet) < version.getVersion()) {
+        otherVersion = Handshake.readVersion(packet);
+        otherVersionMillis = nowMillis;
       }
       response = getAuthenticator().appendTag(handshake.writePacket(version.getVersion()));
       keys.addUnconfirmed(handshake.createKey(nowMillis), packet, response);

@@ -315,6 +315,28 @@ class UdpTransportTest {
   }
 
   @Test
+  void peerThatProvesAnEarlierVersionAndOpensNoSessionIsRecorded() throws IOException {
+    Handshake.Parties parties =
+        new Handshake.Parties(
+            0,
+            TransportKeys.decodeKeyPair(first.keys.privateKey()),
+            1,
+            TransportKeys.decodeKey(second.keys.publicKey(), "publicKey"));
+    int version = ClusterVersions.OLDEST;
+    byte[] initiation = new Handshake(parties, true, (byte) 1, version).writePacket(version);
+    try (PacketSocket socket =
+        new PacketSocket(TransportCluster.EPHEMERAL_ADDRESS, new Counters())) {
+      socket.sendPacket(
+          new HandshakeAuthenticator(parties).appendTag(initiation),
+          second.transport.getLocalAddress());
+      cluster.runUntil(() -> !second.directory.getOtherVersionsByPostName().isEmpty());
+    }
+    assertThat(second.directory.getOtherVersionsByPostName()).isEqualTo(Map.of("post0", version));
+    cluster.deliverText(0, 1, "upgraded");
+    cluster.runUntil(() -> second.directory.getOtherVersionsByPostName().isEmpty());
+  }
+
+  @Test
   void retiredPostIsShutOut() {
     cluster.deliverText(0, 1, "before");
     cluster.runFor(100);
