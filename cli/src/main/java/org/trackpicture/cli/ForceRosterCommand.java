@@ -36,7 +36,9 @@ final class ForceRosterCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, GeneralSecurityException, InterruptedException {
     TrackPictureClient client = connection.createClient();
-    Map<String, ?> body = Map.of("lost_posts", lostPostNames, "dry_run", dryRun);
+    Map<String, ?> body =
+        SuspendedExports.addSuspensions(
+            Map.of("lost_posts", lostPostNames, "dry_run", dryRun), connection, client);
     if (dryRun) {
       System.out.println(client.executeAdminCommand("force-roster", body));
       return 0;

@@ -36,7 +36,9 @@ final class RestoreCommand implements Callable<Integer> {
     // A reinstalled post can lack the history and the roster.
     TrackPictureClient client =
         connection.createClientAt(status -> null, status -> status.hasNonNull("history_id"));
-    Map<String, ?> body = Map.of("absent_posts", absentPostNames, "dry_run", dryRun);
+    Map<String, ?> body =
+        SuspendedExports.addSuspensions(
+            Map.of("absent_posts", absentPostNames, "dry_run", dryRun), connection, client);
     if (dryRun) {
       System.out.println(client.executeAdminCommand("restore", body));
     } else {

@@ -32,6 +32,7 @@ import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.server.config.ClusterDirectory;
 import org.trackpicture.server.config.ClusterFile;
@@ -137,6 +138,38 @@ class AdminCommandsTest {
     first.isConnected = false;
     assertThat(runCommand("admin " + command)).isZero();
     assertThat(second.commandBodies).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"force-roster", "restore"})
+  void returnToAnOlderRosterSuspendsTheExportsThatHaveChanged(String command) {
+    Roster older =
+        roster
+            .withFederate(createFederate("bravo", List.of("secret")))
+            .withFederate(createFederate("charlie", List.of()));
+    roster = older.withFederate(createFederate("bravo", List.of()));
+    assertThat(runCommand("admin update-bundles")).isZero();
+    roster = older;
+
+    assertThat(runCommand("admin " + command + " --dry-run --post kestrel")).isZero();
+
+    assertThat(first.commandBodies)
+        .singleElement()
+        .asString()
+        .contains("\"suspended_exports\":[\"bravo\"]");
+  }
+
+  private static Federate createFederate(String name, List<String> markings) {
+    Federate.Gateway gateway = new Federate.Gateway("gate", "127.0.0.1:7400", name + "-key", 1_000);
+    return new Federate(
+        name,
+        List.of(gateway),
+        "alpha",
+        List.of("kestrel"),
+        List.of(),
+        TrackFilter.ALL,
+        markings,
+        Federate.Quota.DEFAULT);
   }
 
   private void restoreClusterFile() throws IOException {

@@ -2,6 +2,7 @@ package org.trackpicture.core.cluster;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.TrackFilter;
@@ -50,6 +51,18 @@ public record Federate(
 
   public boolean isRevoked() {
     return gateways.isEmpty();
+  }
+
+  /** Returns whether {@code other} gets the same tracks. */
+  public boolean hasExportOf(Federate other) {
+    return Objects.equals(filter, other.filter)
+        && markings.equals(other.markings)
+        && gateways.equals(other.gateways);
+  }
+
+  Federate withoutExport() {
+    return new Federate(
+        name, gateways, localName, localGatewayNames, globalPrefixes, null, List.of(), quota);
   }
 
   public Federate toRevoked() {

@@ -68,6 +68,21 @@ public record Roster(
         version + 1, posts, revokedCredentials, history, newClusterVersion, newFederates);
   }
 
+  /** Returns this roster, with its version, and with no export to the named federates. */
+  public Roster withoutExports(List<String> federateNames) {
+    return new Roster(
+        version,
+        posts,
+        revokedCredentials,
+        history,
+        clusterVersion,
+        federates.stream()
+            .map(
+                federate ->
+                    federateNames.contains(federate.name()) ? federate.withoutExport() : federate)
+            .toList());
+  }
+
   public @Nullable Federate findFederate(String name) {
     return federates.stream()
         .filter(federate -> federate.name().equals(name))

@@ -142,7 +142,8 @@ final class Admission {
             : request;
     TrackFacts stated =
         RequestFacts.createFacts(rounded, settings).withPosition(verdict.position());
-    stated = CollectedEndings.addEndings(request.trackId(), stated, batch.memberState.getCollectedIds());
+    stated =
+        CollectedEndings.addEndings(request.trackId(), stated, batch.memberState.getCollectedIds());
     if (isLegacy()) {
       stated = LegacyRules.convertFacts(stated);
     } else if (request instanceof Request.Report report

@@ -19,7 +19,8 @@ final class CollectedEndings {
   static List<CollectedId> createEntries(String trackId, TrackFacts facts) {
     List<CollectedId> entries = new ArrayList<>();
     for (Event event : facts.events()) {
-      if (event.getReach() != Event.Reach.NAMED_OR_OWN_ALERTS || event.key().scope().isFederated()) {
+      if (event.getReach() != Event.Reach.NAMED_OR_OWN_ALERTS
+          || event.key().scope().isFederated()) {
         continue;
       }
       long receivedAtMillis = event.receipts().getLastMillis();
@@ -46,7 +47,11 @@ final class CollectedEndings {
   }
 
   private static TrackFacts addEnding(
-      TrackFacts facts, String trackId, Event alert, @Nullable AlertKind kind, CollectedIds collected) {
+      TrackFacts facts,
+      String trackId,
+      Event alert,
+      @Nullable AlertKind kind,
+      CollectedIds collected) {
     String source = alert.sources().get(0);
     long key = createKey(trackId, alert, kind, Scope.getSourceName(source));
     long receivedAtMillis = collected.findTimeMillis(key);
@@ -66,7 +71,8 @@ final class CollectedEndings {
   }
 
   /** A removal without a {@code kind} ends only the alerts of its {@code source}. */
-  private static long createKey(String trackId, Event event, @Nullable AlertKind kind, String source) {
+  private static long createKey(
+      String trackId, Event event, @Nullable AlertKind kind, String source) {
     String aliasId = event.key().scope().trackId();
     return Hashes.combineHashes(
         Hashes.hashText(aliasId.isEmpty() ? trackId : aliasId),

@@ -116,7 +116,9 @@ public final class Federation {
         boolean hasOtherImporter =
             nowMillis - state.otherImporterMillis <= GatewayLink.TIMEOUT_MILLIS;
         state.gateway.runDueTasks(
-            hasFasterGateway(state.gateway.federate) ? -1 : pictureLagMillis, hasOtherImporter ? state.otherImporterId : -1, nowMillis);
+            hasFasterGateway(state.gateway.federate) ? -1 : pictureLagMillis,
+            hasOtherImporter ? state.otherImporterId : -1,
+            nowMillis);
         if (isRefreshDue) {
           sendStatus(state, state.gateway, nowMillis);
         }
@@ -188,7 +190,8 @@ public final class Federation {
                 .stream()
                 .anyMatch(post -> post.id() == postId);
         if (isAssigned != (state.gateway != null)) {
-          state.gateway = isAssigned ? new Gateway(cluster, federate, linkKbps, detailFilter) : null;
+          state.gateway =
+              isAssigned ? new Gateway(cluster, federate, linkKbps, detailFilter) : null;
         }
       }
     }

@@ -23,7 +23,8 @@ final class Gateway {
   private long nextSubscriptionMillis;
   private long lastRunMillis;
 
-  Gateway(LocalCluster cluster, Federate federate, int localKbps, UnaryOperator<String> detailFilter) {
+  Gateway(
+      LocalCluster cluster, Federate federate, int localKbps, UnaryOperator<String> detailFilter) {
     this.cluster = cluster;
     this.federate = federate;
     this.detailFilter = detailFilter;

@@ -52,8 +52,14 @@ public sealed interface AdminCommand {
    * Without a quorum, forms a new roster from the reachable posts and retires all others.
    *
    * @param lostPostNames unless empty, exactly the posts that must be unreachable
+   * @param suspendedExports the federates whose filter in the older roster must not return
    */
-  record ForceRoster(List<String> lostPostNames, boolean isDryRun) implements AdminCommand {}
+  record ForceRoster(List<String> lostPostNames, boolean isDryRun, List<String> suspendedExports)
+      implements AdminCommand {
+    public ForceRoster(List<String> lostPostNames, boolean isDryRun) {
+      this(lostPostNames, isDryRun, List.of());
+    }
+  }
 
   /** Adds {@code federate}, or replaces the one with its name. */
   record SetFederate(Federate federate) implements AdminCommand {}
@@ -71,9 +77,23 @@ public sealed interface AdminCommand {
    * Starts a new history from the disks of the reachable posts, and keeps every member.
    *
    * @param absentPostNames exactly the posts that are absent; optional for a waiting cluster
+   * @param suspendedExports see {@link ForceRoster}
    */
-  record Restore(List<String> absentPostNames, boolean isDryRun) implements AdminCommand {}
+  record Restore(List<String> absentPostNames, boolean isDryRun, List<String> suspendedExports)
+      implements AdminCommand {
+    public Restore(List<String> absentPostNames, boolean isDryRun) {
+      this(absentPostNames, isDryRun, List.of());
+    }
+  }
 
-  /** Restarts the receiving post, {@code postName}, without its data of another history. */
-  record SetAsideData(String postName) implements AdminCommand {}
+  /**
+   * Restarts the receiving post, {@code postName}, without its data of another history.
+   *
+   * @param olderPostNames the running posts with an earlier cluster version, which state no history
+   */
+  record SetAsideData(String postName, List<String> olderPostNames) implements AdminCommand {
+    public SetAsideData(String postName) {
+      this(postName, List.of());
+    }
+  }
 }

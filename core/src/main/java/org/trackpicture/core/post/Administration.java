@@ -137,12 +137,17 @@ final class Administration {
     }
   }
 
-  private AdminResult scheduleSetAside(String postName) {
+  private AdminResult scheduleSetAside(AdminCommand.SetAsideData command) {
+    String postName = command.postName();
     if (RosterChanges.getPost(localPost.getRoster(), postName).id() != localPost.getPostId()) {
       throw new IllegalArgumentException("only " + postName + " itself accepts this command");
     }
     HistoryStatus status = historyExchange.getStatus();
+    Roster roster = localPost.getRoster();
+    boolean hasMissedDowngrade =
+        roster.isQuorum(postId -> command.olderPostNames().contains(roster.getPost(postId).name()));
     if (status.awaitedCommand() != HistoryStatus.Command.SET_ASIDE_DATA
+        && !hasMissedDowngrade
         && status.foreignPeerIds().isEmpty()) {
       throw AdminResult.createRefusal(postName + " hears no post of another history");
     }
@@ -190,7 +195,7 @@ final class Administration {
           ::runDueTasks;
     }
     if (command instanceof AdminCommand.SetAsideData setAside) {
-      AdminResult result = scheduleSetAside(setAside.postName());
+      AdminResult result = scheduleSetAside(setAside);
       return () -> Optional.of(result);
     }
     if (command instanceof AdminCommand.ForceRecover force) {

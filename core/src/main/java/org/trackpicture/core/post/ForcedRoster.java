@@ -131,7 +131,7 @@ final class ForcedRoster {
       phase = Phase.RESERVATION;
       round = survey.createRound(plan.survivorIds(), era);
     } else {
-      Roster forced = plan.createRoster(era);
+      Roster forced = plan.createRoster(era).withoutExports(command.suspendedExports());
       List<Integer> survivorIds = plan.survivorIds().stream().boxed().toList();
       UUID id = History.generateId(random);
       History history =

@@ -166,7 +166,7 @@ final class HistoryFounding {
   private String bootstrap(Map<Integer, HistoryStatement> founders) {
     int version = localPost.getRoster().version();
     localHistory.foundHistory(
-        History.createBootstrapped(id, version, List.copyOf(founders.keySet())));
+        History.createBootstrapped(id, version, List.copyOf(founders.keySet())), List.of());
     return "history " + History.formatId(id) + " starts with " + formatNames(founders.keySet());
   }
 
@@ -208,7 +208,8 @@ final class HistoryFounding {
         founders.values().stream().mapToLong(HistoryStatement::progress).max().orElseThrow();
     List<Integer> founderIds = List.copyOf(founders.keySet());
     localHistory.foundHistory(
-        roster.history().createRestored(id, roster.version(), progress, era, founderIds));
+        roster.history().createRestored(id, roster.version(), progress, era, founderIds),
+        command.suspendedExports());
     return "history " + History.formatId(id) + " restarts" + effect;
   }
 

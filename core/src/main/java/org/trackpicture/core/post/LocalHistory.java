@@ -1,5 +1,6 @@
 package org.trackpicture.core.post;
 
+import java.util.List;
 import java.util.UUID;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -128,8 +129,8 @@ final class LocalHistory {
   }
 
   /** No peer may adopt a history that its founder can forget, so the roster is synced first. */
-  void foundHistory(History history) {
-    Roster roster = localPost.getRoster().withHistory(history);
+  void foundHistory(History history, List<String> suspendedExports) {
+    Roster roster = localPost.getRoster().withHistory(history).withoutExports(suspendedExports);
     consensus.storeRoster(roster, () -> adoptRoster(roster, /* hasPromised= */ true));
   }
 

@@ -44,7 +44,8 @@ class CollectedEndingsTest extends SequencedTrack {
   }
 
   private void collectCancellation(AlertKind kind, String source) {
-    submitRequest(receiveAt(25, Request.Withdrawal.createCancellation(ID, source, toMillis(20), kind)));
+    submitRequest(
+        receiveAt(25, Request.Withdrawal.createCancellation(ID, source, toMillis(20), kind)));
     assertThat(getState().dropped()).isTrue();
     replicateBatch();
     expireTracksAt(8_000);

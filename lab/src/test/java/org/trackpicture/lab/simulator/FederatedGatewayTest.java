@@ -8,10 +8,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Federate;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 
@@ -120,6 +123,61 @@ class FederatedGatewayTest extends FederatedClusters {
     large.executeAdminCommand(large.getMachine(2), new AdminCommand.RevokeFederate("alpha"));
 
     waitUntil(() -> !isShown(large, "alpha:unit"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newHistoryExportsNothingToASuspendedFederate(boolean isForcedRoster) {
+    connectClusters(TrackFilter.ALL);
+    submitReport(bravo, "imported", FRIEND);
+    saveReport(alpha, "earlier", 0, FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:earlier"));
+    List<String> names = List.of("bravo");
+    if (isForcedRoster) List.of(1, 2).forEach(postId -> alpha.getMachine(postId).crashProcess());
+    scheduler.runForMillis(15_000);
+
+    alpha.executeAdminCommand(
+        alpha.getMachine(0),
+        isForcedRoster
+            ? new AdminCommand.ForceRoster(List.of(), false, names)
+            : new AdminCommand.Restore(List.of(), false, names));
+    scheduler.runForMillis(20_000);
+    assertThat(saveReport(alpha, "later", 0, FRIEND)).isInstanceOf(Result.Saved.class);
+    submitReport(bravo, "next", FRIEND);
+
+    waitUntil(() -> isShown(alpha, "bravo:next") && !isShown(bravo, "alpha:earlier"));
+    assertThat(getPicture(bravo)).doesNotContainKey("alpha:later");
+  }
+
+  @Test
+  void gatewaysOnRadiosKeepExchangingAlertsAndSavingLocalReports() {
+    connectClusters(TrackFilter.ALL);
+    for (int postId = 0; postId < 2; postId++) {
+      Machine gateway = alpha.getMachine(postId);
+      gateway.crashProcess();
+      gateway.setLinkClass(LinkClass.RADIO);
+      gateway.configuredLinkClass = LinkClass.RADIO;
+      gateway.startProcess();
+      scheduler.runForMillis(15_000);
+    }
+
+    for (int second = 0; second < 20; second++) {
+      for (SimulatedCluster cluster : federation.clusters)
+        cluster.submitRequests(
+            cluster.getMachine(3),
+            IntStream.range(0, 500)
+                .<Request>mapToObj(
+                    index -> workload.createReport(cluster, "unit-" + index, true, FRIEND))
+                .toList());
+      if (second == 10)
+        federation.clusters.forEach(cluster -> submitReport(cluster, "beacon", EMERGENCY));
+      scheduler.runForMillis(1_000);
+    }
+
+    assertThat(showsAlert(bravo, "alpha:beacon")).as("exported alert").isTrue();
+    assertThat(showsAlert(alpha, "bravo:beacon")).as("imported alert").isTrue();
+    assertThat(saveReport(alpha, "last", 0, FRIEND)).isInstanceOf(Result.Saved.class);
+    waitUntil(() -> getShownIds(alpha).size() == 1_003 && getShownIds(bravo).size() == 1_003);
   }
 
   private void submitReports(String prefix, int firstIndex, int endIndex) {

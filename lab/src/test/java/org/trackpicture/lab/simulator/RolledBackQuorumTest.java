@@ -38,6 +38,18 @@ class RolledBackQuorumTest {
   }
 
   @Test
+  void postSetsItsDataAsideOnlyIfAQuorumHasAnEarlierVersion() {
+    ScriptedCluster script = createCluster(3, 3);
+    Machine machine = script.cluster.getMachine(0);
+
+    for (List<String> olderNames : List.of(List.of("p1"), List.of("p1", "p2"))) {
+      AdminCommand command = new AdminCommand.SetAsideData("p0", olderNames);
+      assertThat(ForcedRosterTest.executeCommand(script, machine, command).succeeded())
+          .isEqualTo(olderNames.size() == 2);
+    }
+  }
+
+  @Test
   void oldLogDoesNotResumeAfterTheSoleVoterAndItsPartnerLostTheirDisks() {
     ScriptedCluster script = createCluster(3, 1);
     List<Machine> machines = script.cluster.getMachines();

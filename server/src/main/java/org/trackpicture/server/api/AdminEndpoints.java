@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -55,28 +56,41 @@ final class AdminEndpoints {
     this.auditLog = auditLog;
   }
 
+  private List<String> findOlderPostNames() {
+    int clusterVersion = post.getStatus().roster().clusterVersion();
+    return peers.getOtherVersionsByPostName().entrySet().stream()
+        .filter(entry -> entry.getValue() < clusterVersion)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   List<Route> getRoutes() {
     return List.of(
         new Route(HttpMethod.GET, "/v1/admin/roster", Permission.ADMINISTER, this::sendRoster),
         createRoute("bootstrap", List.of(), body -> new AdminCommand.Bootstrap()),
         createRoute(
             "restore",
-            List.of("absent_posts", "dry_run"),
+            List.of("absent_posts", "dry_run", "suspended_exports"),
             body ->
                 new AdminCommand.Restore(
                     getStrings(body, "absent_posts"),
-                    JsonBodies.getBoolean(body, "dry_run", false))),
+                    JsonBodies.getBoolean(body, "dry_run", false),
+                    getStrings(body, "suspended_exports"))),
         createRoute(
             "set-aside-data",
             List.of("post"),
-            body -> new AdminCommand.SetAsideData(JsonBodies.getText(body, "post"))),
+            body ->
+                new AdminCommand.SetAsideData(
+                    JsonBodies.getText(body, "post"), findOlderPostNames())),
         createRoute("force-recover", List.of("shards"), this::parseForceRecover),
         createRoute(
             "force-roster",
-            List.of("lost_posts", "dry_run"),
+            List.of("lost_posts", "dry_run", "suspended_exports"),
             body ->
                 new AdminCommand.ForceRoster(
-                    getStrings(body, "lost_posts"), JsonBodies.getBoolean(body, "dry_run", false))),
+                    getStrings(body, "lost_posts"),
+                    JsonBodies.getBoolean(body, "dry_run", false),
+                    getStrings(body, "suspended_exports"))),
         createRoute(
             "add-post",
             List.of(
