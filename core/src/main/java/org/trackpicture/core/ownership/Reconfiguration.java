@@ -76,6 +76,12 @@ final class Reconfiguration {
   private final @Nullable OwnerRole owner;
   private final Set<Integer> avoidedIds = new HashSet<>();
 
+  /**
+   * The partners that have failed, and have been at least suspect since. One datagram over a detour
+   * would otherwise delay the proposal of a post whose prepare phase has already defeated a rival.
+   */
+  private final Set<Incarnation> lostPartners = new HashSet<>();
+
   /** The group of a planned move with its owner first, or empty. */
   private List<Integer> plannedIds = List.of();
 
@@ -190,8 +196,13 @@ final class Reconfiguration {
     Map<Incarnation, Verdict> verdicts = new LinkedHashMap<>();
     for (Incarnation partner : partners) {
       Verdict verdict = partnerMonitor.assessPartner(partner);
+      if (verdict == Verdict.FAILED) {
+        lostPartners.add(partner);
+      } else if (verdict != Verdict.SUSPECT) {
+        lostPartners.remove(partner);
+      }
       boolean hasFailed =
-          verdict == Verdict.FAILED || placement.shouldReplace(grant, partner, hadFastOwner);
+          lostPartners.contains(partner) || placement.shouldReplace(grant, partner, hadFastOwner);
       verdicts.put(partner, hasFailed ? Verdict.FAILED : verdict);
     }
     // A jammed radio misses another radio first. The fast member hears both, and sees which it is.

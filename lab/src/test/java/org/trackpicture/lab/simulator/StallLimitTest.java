@@ -85,7 +85,6 @@ class StallLimitTest {
 
   /** Both ends of each cut propose. Two ballots that defeat each other would add a round trip. */
   @Test
-  @ExpectedFailure(bug = "late-proposer-defeats-first-ballot", message = "stall in ms")
   void ownerIsCutFromBothStandbys() {
     for (long seed = 1; seed <= 10; seed++) {
       assertThat(measureCutFromBothStandbys(seed))
@@ -100,14 +99,6 @@ class StallLimitTest {
   @Test
   void delegateFinishesItsSecondBallot() {
     assertThat(measureCutFromBothStandbys(6)).isLessThanOrEqualTo(Limits.TAKEOVER_MILLIS);
-  }
-
-  /** The open bug adds one round trip, and no more. */
-  @Test
-  void lateProposerDelaysTheTakeoverByOneRoundTrip() {
-    for (long seed = 1; seed <= 3; seed++) {
-      assertThat(measureCutFromBothStandbys(seed)).as("seed %d", seed).isLessThan(4_200 + 1_200);
-    }
   }
 
   private static long measureCutFromBothStandbys(long seed) {
