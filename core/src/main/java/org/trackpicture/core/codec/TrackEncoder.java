@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.ShardMap;
@@ -164,6 +165,12 @@ public final class TrackEncoder {
       stream.resetModels();
     }
     return new CodecSnapshot(stream);
+  }
+
+  /** The inverse of {@link TrackDecoder#convertToEncoder}. This encoder must not be used again. */
+  public TrackDecoder convertToDecoder(UnaryOperator<TrackState> deduplicator) {
+    stream.dictionary.deduplicator = deduplicator;
+    return new TrackDecoder(stream);
   }
 
   /** Returns whether the stream would rather learn its models again than copy them. */

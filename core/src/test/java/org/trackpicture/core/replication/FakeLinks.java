@@ -20,6 +20,8 @@ public final class FakeLinks implements SimpleLinks {
   public static final long DELAY_MILLIS = 100;
   private static final long MAX_QUEUE_MILLIS = 40;
 
+  public boolean isBackgroundBlocked;
+
   private record Delivery(long dueMillis, byte[] message) {}
 
   private final FakeCluster cluster;
@@ -30,6 +32,11 @@ public final class FakeLinks implements SimpleLinks {
   public FakeLinks(FakeCluster cluster, int localPostId) {
     this.cluster = cluster;
     this.localPostId = localPostId;
+  }
+
+  @Override
+  public boolean canSendBackground() {
+    return !isBackgroundBlocked;
   }
 
   @Override

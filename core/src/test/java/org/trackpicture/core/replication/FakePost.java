@@ -46,6 +46,7 @@ public final class FakePost implements ClusterView, PictureListener {
   public List<TrackState> storedPicture;
   public List<byte[]> diskRecords;
   public int linkKbps;
+  public int linkDelayMillis;
   public long incarnationNumber;
   public boolean isRunning;
   public boolean isDraining;
@@ -209,6 +210,11 @@ public final class FakePost implements ClusterView, PictureListener {
   }
 
   @Override
+  public int getLinkDelayMillis(int postId) {
+    return cluster.getPost(postId).linkDelayMillis;
+  }
+
+  @Override
   public boolean isOverloaded(int postId) {
     return cluster.getPost(postId).isOverloaded;
   }
@@ -243,7 +249,7 @@ public final class FakePost implements ClusterView, PictureListener {
                         getHealth(post),
                         isRadio(post.id),
                         post.linkKbps,
-                        0,
+                        post.linkDelayMillis,
                         0,
                         "",
                         Set.of(),

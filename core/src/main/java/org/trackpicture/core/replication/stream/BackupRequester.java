@@ -51,6 +51,13 @@ final class BackupRequester {
     namedIds = NO_BACKUPS;
   }
 
+  /** A relay that ends the stream for a planned change keeps it as a mirror. */
+  void onClosed() {
+    if (isClosing) {
+      readyIds.add(stream.sourceId);
+    }
+  }
+
   /** Returns whether {@code postId} has reported that it mirrors the stream. */
   boolean isMirroredAt(int postId) {
     return readyIds.contains(postId) && stream.state != InboundStream.State.FAILED;

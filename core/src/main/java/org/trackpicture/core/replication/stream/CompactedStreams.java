@@ -40,7 +40,9 @@ public final class CompactedStreams implements Previews.Listener {
         FrameFormat.isFrame(bytes)
             ? null
             : StreamMessage.readMessage(bytes, context.settings().getShardCount());
-    if (message instanceof StreamMessage.Request request) {
+    if (message instanceof HandshakeMessage.Close) {
+      mirrors.keepClosedStream(publisher.closeStream(peerId));
+    } else if (message instanceof StreamMessage.Request request) {
       publisher.onRequest(peerId, request);
     } else if (message instanceof MirrorMessage mirrored) {
       mirrors.onMessage(peerId, mirrored);

@@ -38,6 +38,9 @@ final class Mirror {
   /** When the relay or the donor last sent data, or the subscriber was last unreachable. */
   long lastNeededMillis;
 
+  /** A relay repeats its invitation for as long as it awaits this mirror. */
+  long lastInvitedMillis;
+
   /** The subscriber's request that waits until this post misses the relay too, and its expiry. */
   HandshakeMessage.@Nullable Resume waitingResume;
 
@@ -79,6 +82,13 @@ final class Mirror {
             context.settings().precision(),
             context.settings().shardMap(),
             context.replica()::deduplicateState);
+  }
+
+  /** Takes over the state of a stream that this post has ended as its relay. */
+  void adoptStream(RecordHistory sent, TrackDecoder converted) {
+    history = sent;
+    decodedCount = sent.getEnd().recordCount();
+    decoder = converted;
   }
 
   /** A part before the start answers an earlier request. */

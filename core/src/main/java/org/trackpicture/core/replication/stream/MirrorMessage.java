@@ -41,7 +41,10 @@ interface MirrorMessage extends StreamMessage {
   /** A part of the donor's state. */
   record Part(long epoch, byte[] bytes) implements MirrorMessage {}
 
-  /** Asks for the records after {@code position}, or for no more if that is null. */
+  /**
+   * Asks for the records after {@code position}, or for no more if that is null. It also ends a
+   * donor's parts.
+   */
   record Attach(long epoch, RecordHistory.@Nullable Position position) implements MirrorMessage {}
 
   /** The relay's records do not continue the mirror. */

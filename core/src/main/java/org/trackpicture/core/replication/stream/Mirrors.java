@@ -16,6 +16,9 @@ final class Mirrors {
   /** A relay sends a reachable subscriber a frame every second, so the stream has then ended. */
   private static final long IDLE_TIMEOUT_MILLIS = 30_000;
 
+  /** A transfer that the relay no longer awaits would keep this post from starting another. */
+  private static final long INVITATION_TIMEOUT_MILLIS = 5_000;
+
   /** A relay that the subscriber misses is overdue here within this time, unless it is alive. */
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1_000;
 
@@ -43,6 +46,7 @@ final class Mirrors {
         startDonation(mirror.createDonation(peerId, message.epoch()));
       }
     } else if (message instanceof MirrorMessage.Attach attach) {
+      removeDonation(peerId, attach.epoch());
       if (stream != null) {
         stream.records.onAttach(peerId, attach.position());
       }
@@ -66,13 +70,34 @@ final class Mirrors {
   }
 
   private void startDonation(MirrorDonation donation) {
-    long streamId = getStreamId(donation.start.epoch());
-    donations.removeIf(
-        other ->
-            other.backupId == donation.backupId && getStreamId(other.start.epoch()) == streamId);
+    removeDonation(donation.backupId, donation.start.epoch());
     donations.add(donation);
     context.counters().incrementCounter("picture_mirrors_donated");
     links.sendMessage(donation.backupId, donation.start);
+  }
+
+  private void removeDonation(int backupId, long epoch) {
+    donations.removeIf(
+        other ->
+            other.backupId == backupId && getStreamId(other.start.epoch()) == getStreamId(epoch));
+  }
+
+  /**
+   * Makes this post a backup of the stream that it has just ended. The successor can be lost before
+   * any other post has a mirror, or be lost already.
+   */
+  void keepClosedStream(@Nullable OutboundStream stream) {
+    int successorId = stream == null ? SourceSelector.NONE : stream.records.findSuccessorId();
+    if (stream != null && successorId != SourceSelector.NONE) {
+      addMirror(stream.convertToMirror(successorId));
+    }
+  }
+
+  private void addMirror(Mirror mirror) {
+    mirror.lastNeededMillis = context.clock().getMonotonicMillis();
+    mirror.lastInvitedMillis = mirror.lastNeededMillis;
+    mirrorsByStream.put(getStreamId(mirror.invite.epoch()), mirror);
+    context.sourceMonitor().addSource(mirror.relayId);
   }
 
   private void onInvite(int relayId, @Nullable Mirror mirror, MirrorMessage.Invite invite) {
@@ -88,17 +113,16 @@ final class Mirrors {
       sendPosition(mirror, mirror.history.getEnd());
       return;
     }
-    if (mirror != null && !invite.equals(mirror.invite)) {
+    if (mirror != null && invite.equals(mirror.invite)) {
+      mirror.lastInvitedMillis = context.clock().getMonotonicMillis();
+    } else if (mirror != null) {
       removeMirror(mirror);
     }
     // Several donors at once would fill the downlink.
     if (mirrorsByStream.values().stream().allMatch(Mirror::isReady)
         && view.getRoster().isMember(invite.donorId())
         && invite.donorId() != view.getLocalPostId()) {
-      Mirror added = new Mirror(context, relayId, invite);
-      added.lastNeededMillis = context.clock().getMonotonicMillis();
-      mirrorsByStream.put(getStreamId(invite.epoch()), added);
-      context.sourceMonitor().addSource(relayId);
+      addMirror(new Mirror(context, relayId, invite));
       context.counters().incrementCounter("picture_mirrors_started");
       links.sendMessage(invite.donorId(), new MirrorMessage.Fetch(invite.epoch()));
     }
@@ -202,7 +226,9 @@ final class Mirrors {
         mirror.lastNeededMillis = nowMillis;
       }
       if (nowMillis - mirror.lastNeededMillis >= IDLE_TIMEOUT_MILLIS
-          || (!mirror.isReady() && links.isSuspected(mirror.invite.donorId()))) {
+          || (!mirror.isReady()
+              && (links.isSuspected(mirror.invite.donorId())
+                  || nowMillis - mirror.lastInvitedMillis >= INVITATION_TIMEOUT_MILLIS))) {
         discardMirror(mirror);
       } else {
         resumeIfConfirmed(mirror);
@@ -228,6 +254,10 @@ final class Mirrors {
   private void removeMirror(Mirror mirror) {
     mirrorsByStream.remove(getStreamId(mirror.invite.epoch()));
     context.sourceMonitor().removeSource(mirror.relayId);
+    if (!mirror.isReady()) {
+      links.sendMessage(
+          mirror.invite.donorId(), new MirrorMessage.Attach(mirror.invite.epoch(), null));
+    }
   }
 
   private void sendPosition(Mirror mirror, RecordHistory.@Nullable Position position) {

@@ -274,16 +274,30 @@ final class OutboundStream {
     }
   }
 
-  MirrorDonation createDonation(int backupId) {
+  private Map<Integer, IdSet> collectUnseededIds() {
     Map<Integer, IdSet> unseededIdsByShard = new TreeMap<>();
     subscriptions.values().stream()
         .filter(subscription -> subscription.state != Subscription.State.UNSEEDED)
         .forEach(
             subscription -> unseededIdsByShard.put(subscription.shard, subscription.unseededIds));
+    return unseededIdsByShard;
+  }
+
+  MirrorDonation createDonation(int backupId) {
     return new MirrorDonation(
         backupId,
-        new MirrorMessage.Start(records.epoch, records.history.getEnd(), unseededIdsByShard),
+        new MirrorMessage.Start(records.epoch, records.history.getEnd(), collectUnseededIds()),
         encoder.createSnapshot());
+  }
+
+  /** The inverse of {@link #restoreMirror}. This stream must have ended. */
+  Mirror convertToMirror(int successorId) {
+    Mirror mirror =
+        new Mirror(context, successorId, records.createInvite(SourceSelector.NONE, false));
+    mirror.adoptStream(records.history, encoder.convertToDecoder(replica::deduplicateState));
+    mirror.unseededIdsByShard.putAll(collectUnseededIds());
+    mirror.filters = filters.getFilters();
+    return mirror;
   }
 
   void onChanged(

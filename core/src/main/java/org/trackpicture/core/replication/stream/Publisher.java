@@ -36,12 +36,19 @@ final class Publisher {
       return;
     }
     OutboundStream stream = findStream(other -> other.getPeerId() == peerId);
-    if (stream != null && request instanceof HandshakeMessage.Close) {
-      streams.remove(stream);
-      links.sendMessage(peerId, new HandshakeMessage.Closed(stream.records.epoch));
-    } else if (stream != null) {
+    if (stream != null) {
       stream.onRequest(request);
     }
+  }
+
+  /** Ends the stream to {@code peerId} and returns it, or null if there is none. */
+  @Nullable OutboundStream closeStream(int peerId) {
+    OutboundStream stream = findStream(other -> other.getPeerId() == peerId);
+    if (stream != null) {
+      streams.remove(stream);
+      links.sendMessage(peerId, new HandshakeMessage.Closed(stream.records.epoch));
+    }
+    return stream;
   }
 
   private OutboundStream startStream(

@@ -18,7 +18,7 @@ final class RecordSender {
   private static final int MAX_WAITING_BYTES = 16 * 1024 * 1024;
 
   /** A backup of the previous epoch attaches within this time, and can then be the donor. */
-  private static final long DONOR_WAIT_MILLIS = 2_000;
+  private static final long DONOR_WAIT_MILLIS = 4_000;
 
   /** Without such a donor, the first backup has the relay's uplink to itself for this long. */
   private static final long SECOND_BACKUP_WAIT_MILLIS = 12_000;
@@ -93,6 +93,15 @@ final class RecordSender {
     return mirrors.stream().filter(mirror -> mirror.backupId == backupId).findFirst().orElse(null);
   }
 
+  /** Returns the backup that continues this stream after a planned change, or {@code NONE}. */
+  int findSuccessorId() {
+    return findMirror(firstBackupId) == null ? SourceSelector.NONE : firstBackupId;
+  }
+
+  MirrorMessage.Invite createInvite(int donorId, boolean isFirstBackup) {
+    return new MirrorMessage.Invite(epoch, peerId, startCount, donorId, isFirstBackup);
+  }
+
   /** See {@link MirrorMessage.Attach}. */
   void onAttach(int backupId, RecordHistory.@Nullable Position position) {
     MirrorSender mirror = findMirror(backupId);
@@ -110,9 +119,8 @@ final class RecordSender {
     for (MirrorSender mirror : mirrors) {
       if (mirror.takeDueInvitation(nowMillis)) {
         mirror.donorId = canBackupDonate ? selectDonor(mirror, nowMillis) : view.getLocalPostId();
-        boolean isFirst = mirror.backupId == firstBackupId;
-        var invite = new MirrorMessage.Invite(epoch, peerId, startCount, mirror.donorId, isFirst);
-        links.sendMessage(mirror.backupId, invite);
+        links.sendMessage(
+            mirror.backupId, createInvite(mirror.donorId, mirror.backupId == firstBackupId));
       }
       mirror.sendDueRecords(filters);
     }
@@ -127,6 +135,7 @@ final class RecordSender {
     boolean isSecond = invited.backupId != firstBackupId && findMirror(firstBackupId) != null;
     boolean isWaiting =
         startCount > 0
+            && mirrors.size() > 1
             && invited.donorId != view.getLocalPostId()
             && nowMillis - startMillis < (isSecond ? SECOND_BACKUP_WAIT_MILLIS : DONOR_WAIT_MILLIS);
     return mirrors.stream()

@@ -96,15 +96,20 @@ public final class RelaySelector {
     return relayId == NONE && replaceableSinceMillis != 0;
   }
 
-  /** A relay that has restarted or closed the stream has lost the codec state. */
-  void onSessionReset(int peerId) {
-    if (peerId == relayId) {
-      isLeavingRelay = false;
-      hasRelayLostStream = true;
-      IntStream.of(backupIds)
-          .filter(hasMirror.and(this::isUsable))
-          .findFirst()
-          .ifPresent(this::setRelay);
+  /** A relay that has closed the stream has a mirror, and one whose session was reset has none. */
+  void onStreamEnded(int peerId) {
+    if (peerId != relayId) {
+      return;
+    }
+    isLeavingRelay = false;
+    hasRelayLostStream = !hasMirror.test(peerId);
+    boolean returnsToBackups = wasRelaySecondBackup && !hasRelayLostStream;
+    IntStream.of(backupIds)
+        .filter(hasMirror.and(this::isUsable))
+        .findFirst()
+        .ifPresent(this::setRelay);
+    if (returnsToBackups && relayId != peerId && !hasMirror.test(backupIds[1])) {
+      backupIds[1] = peerId;
     }
   }
 

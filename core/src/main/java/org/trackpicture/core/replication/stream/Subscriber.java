@@ -153,19 +153,30 @@ final class Subscriber {
     InboundStream stream = streamsByPeer.get(peerId);
     if (stream != null && stream.epoch == epoch) {
       links.releaseShare(peerId);
-      onSessionReset(peerId);
+      if (backup != null && backup.getStream().equals(stream)) {
+        backup.onClosed();
+      }
+      onStreamEnded(peerId);
     }
   }
 
   /** The source has forgotten the stream. A relay's backup still has it. */
   void onSessionReset(int peerId) {
     onMirrorLost(peerId);
-    relaySelector.onSessionReset(peerId);
-    followRelayChange();
+    onStreamEnded(peerId);
+  }
+
+  private void onStreamEnded(int peerId) {
     InboundStream stream = streamsByPeer.get(peerId);
     if (stream != null) {
       removeStream(stream);
-      backup = backup != null && backup.getStream().equals(stream) ? null : backup;
+    }
+    relaySelector.onStreamEnded(peerId);
+    followRelayChange();
+    if (backup != null
+        && backup.getStream().equals(stream)
+        && !isMirroredAt(relaySelector.getRelayId())) {
+      backup = null;
     }
   }
 

@@ -180,6 +180,50 @@ class MirrorTest {
     assertResumedWithoutSeeding(3);
   }
 
+  /** Returns the near backup, at the time at which the radio is about to change to it. */
+  private FakePost preparePlannedChangeFromDistantRelay() {
+    secondBackup.linkDelayMillis = 300;
+    relay.isRunning = false;
+    backup.isRunning = false;
+    cluster.runUntil(() -> secondBackup.getCount("picture_mirrors_donated") == 1, 20_000);
+    FakePost next = cluster.getPost(radio.getRelayAndBackupIds().get(1));
+    cluster.runUntil(() -> radio.dissemination.getRelaySelector().isLeavingRelay(), 10_000);
+    cluster.posts.forEach(post -> post.links.isBackgroundBlocked = true);
+    return next;
+  }
+
+  /** The intervals cover the relay's answer, the resumption, and the successor's invitation. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 250, 350, 550, 5_000})
+  void formerRelayContinuesWhenItsSuccessorIsLost(int intervalMillis) {
+    FakePost next = preparePlannedChangeFromDistantRelay();
+    cluster.runFor(intervalMillis);
+    next.isRunning = false;
+    cluster.runFor(3_000);
+
+    cluster.stopLoadAndConverge(1_000);
+    assertThat(radio.dissemination.getRelayId()).isEqualTo(secondBackup.id);
+    assertThat(radio.getCount("picture_source_changes")).isEqualTo(FakeCluster.SHARD_COUNT);
+  }
+
+  @Test
+  void replacedBackupCancelsItsTransfer() {
+    secondBackup.links.isBackgroundBlocked = true;
+    backup.isRunning = false;
+    cluster.runFor(8_000);
+    List<Integer> backupIds = radio.dissemination.getRelaySelector().getBackupIds();
+    FakePost next = cluster.getPost(backupIds.get(1 - backupIds.indexOf(secondBackup.id)));
+    assertThat(next.getCount("picture_mirrors_started")).isEqualTo(1);
+    next.isDraining = true;
+    cluster.runFor(10_000);
+
+    next.senderIds.clear();
+    secondBackup.links.isBackgroundBlocked = false;
+    cluster.runFor(3_000);
+
+    assertThat(next.senderIds).doesNotContain(secondBackup.id);
+  }
+
   @Test
   void waitingResumptionDoesNotReplaceAStreamThatWasOpenedSince() {
     cluster.cutPaths.add(Set.of(relay.id, radio.id));
