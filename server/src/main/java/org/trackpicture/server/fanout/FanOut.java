@@ -281,7 +281,9 @@ public final class FanOut implements PictureListener, AutoCloseable {
   }
 
   private static @Nullable TrackState findState(Picture picture, String trackId) {
-    return picture.findState(picture.resolveId(trackId));
+    // A primary can list an alias before the alias's drop arrives, and both are shown until then.
+    TrackState own = picture.findState(trackId);
+    return own != null && !own.dropped() ? own : picture.findState(picture.resolveId(trackId));
   }
 
   private void submitTask(Runnable task) {

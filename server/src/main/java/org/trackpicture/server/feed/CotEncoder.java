@@ -1,5 +1,7 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.core.track.Markings;
+import org.trackpicture.core.track.Attributes;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +86,26 @@ final class CotEncoder implements StreamEncoder {
 
   @Override
   public void encodeUpdate(Step step, EncodingContext context, OutputBuffer output) {
+    encodeUpdate(step, mayHoldRemarks(step, context), context, output);
+  }
+
+  /** ATAK keeps a marker's remarks, also its user's own, until an event has an element for them. */
+  private static boolean mayHoldRemarks(Step step, EncodingContext context) {
+    TrackState previous = step.previous();
+    if (previous == null) {
+      Attributes attributes = step.track().attributes();
+      return !attributes.isAlert() && (attributes.getLastAlertEvent() != null
+          || attributes.values().exercise() != null);
+    }
+    Markings markings = Markings.fromTrack(previous, context.settings().precision());
+    return markings.isExercise()
+        || !markings.markings().isEmpty()
+        || previous.attributes().isAlert()
+        || previous.attributes().isUnconfirmed()
+        || !describeDiskRecovery(previous, context).isEmpty();
+  }
+
+  void encodeUpdate(Step step, boolean replacesRemarks, EncodingContext context, OutputBuffer output) {
     if (mayBeOutdated(step, context)) {
       long asOfMillis =
           context.status().clusterTimeMillis() - getLagMillis(step.track().id(), context);
@@ -95,7 +117,8 @@ final class CotEncoder implements StreamEncoder {
     } else if (context.isUnconfirmed(step.track())) {
       encodeState(step, List.of(UNCONFIRMED_NOTE), false, context, output);
     } else {
-      encodeState(step, describeDiskRecovery(step.track(), context), false, context, output);
+      List<String> notes = describeDiskRecovery(step.track(), context);
+      encodeState(step, notes.isEmpty() && replacesRemarks ? List.of("") : notes, false, context, output);
     }
   }
 

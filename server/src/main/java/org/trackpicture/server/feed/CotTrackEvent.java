@@ -77,7 +77,10 @@ record CotTrackEvent(TrackState track, Precision precision) {
     return xml.append("<detail>");
   }
 
-  /** {@code alert} is the one that the event shows. {@code notes} join its remarks. */
+  /**
+   * {@code alert} is the one that the event shows. {@code notes} join its remarks, and even an empty
+   * one replaces those that the client holds.
+   */
   void appendDetails(StringBuilder xml, @Nullable Alert alert, List<String> notes) {
     Attributes attributes = track.attributes();
     if (!attributes.getShownLabel().isEmpty()) {
@@ -91,7 +94,11 @@ record CotTrackEvent(TrackState track, Precision precision) {
     // With this attribute, ATAK would take the alert for its own cancellation.
     details.replaceAll(
         detail -> detail.name().equals("emergency") ? detail.withoutAttribute("cancel") : detail);
-    addRemarks(details, String.join(" ", listRemarks(alert, notes)));
+    List<String> remarks = listRemarks(alert, notes);
+    if (!remarks.isEmpty()) {
+      remarks.removeIf(String::isEmpty);
+      addRemarks(details, String.join(" ", remarks));
+    }
     details.forEach(detail -> xml.append(detail.formatXml()));
     // ATAK warns only if the event has both a link and an emergency element.
     if (alert != null && raisesWarning(alert.kind())) {
@@ -144,9 +151,6 @@ record CotTrackEvent(TrackState track, Precision precision) {
 
   /** A client shows one element of remarks, so {@code text} precedes the sender's own. */
   private static void addRemarks(List<CotElement> details, String text) {
-    if (text.isEmpty()) {
-      return;
-    }
     int index = findElement(details, EMPTY_REMARKS.name());
     if (index < 0) {
       details.add(0, EMPTY_REMARKS.withText(text));

@@ -20,7 +20,7 @@ import org.trackpicture.server.feed.SentMarkers.Marker;
  */
 final class MarkerSweep {
   /** Bounds the output of one step. */
-  private static final int MAX_STEP_COUNT = 2_000;
+  static final int MAX_STEP_COUNT = 2_000;
 
   private final SentMarkers markers;
   private final String audience;
@@ -70,6 +70,13 @@ final class MarkerSweep {
                     Collectors.toCollection(ArrayDeque::new)));
   }
 
+  /** Returns whether a picture that lacks {@code trackId} shows that its track has ended. */
+  static boolean isDue(String trackId, EncodingContext context) {
+    int shard = context.settings().shardMap().getShard(trackId);
+    return CotEncoder.isCurrent(trackId, context)
+        && !context.status().picture().shards().get(shard).withheld();
+  }
+
   /** Passes the next markers that are due to {@code reconciler}. */
   void continueSweep(EncodingContext context, BiConsumer<String, Marker> reconciler) {
     if (trackIdsByShard == null || trackIdsByShard.isEmpty()) {
@@ -78,9 +85,7 @@ final class MarkerSweep {
     int countPerShard = Math.max(1, MAX_STEP_COUNT / trackIdsByShard.size());
     trackIdsByShard.forEach(
         (shard, trackIds) -> {
-          boolean isDue =
-              CotEncoder.isCurrent(trackIds.element(), context)
-                  && !context.status().picture().shards().get(shard).withheld();
+          boolean isDue = isDue(trackIds.element(), context);
           for (int count = 0; isDue && count < countPerShard && !trackIds.isEmpty(); count++) {
             String trackId = trackIds.remove();
             Marker marker = markers.findMarker(audience, trackId);

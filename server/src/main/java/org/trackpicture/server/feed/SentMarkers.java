@@ -89,7 +89,7 @@ final class SentMarkers {
         : held.untilMillis() < untilMillis || !alertUids.removeUids(held.alertUids()).isEmpty()) {
       joinMarker(
           key,
-          new Marker(alertUids, TakSession.getTypeSource(track), untilMillis + RENEWAL_MILLIS));
+          new Marker(alertUids, TakEchoes.getTypeSource(track), untilMillis + RENEWAL_MILLIS));
       hasChanged.set(true);
     }
   }

@@ -1,5 +1,6 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.core.track.Markings;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
@@ -57,6 +58,9 @@ final class TakSession implements RequestOrigin, StreamEncoder {
    */
   private final ClientMarkers.UidMap deferredUidsById;
 
+  /** The stored tracks of other sources that the client holds, until the live picture has their ids. */
+  private final ClientMarkers.UidMap storedUidsById;
+
   private boolean isAuthorResolved;
 
   /** Whether the client has been sent the contacts of its first picture. */
@@ -73,6 +77,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
       MarkerSweep sweep,
       ClientMarkers markers) {
     deferredUidsById = markers.createMap();
+    storedUidsById = markers.createMap();
     this.sweep = sweep;
     contacts = new TakContacts(contactFinder, encoder, markers, this);
     this.authors = authors;
@@ -150,6 +155,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
     authors.releaseAuthorId(client, authorId);
     contacts.releaseContacts();
     deferredUidsById.closeMap();
+    storedUidsById.closeMap();
   }
 
   synchronized boolean isAuthor(String trackId) {
@@ -172,6 +178,11 @@ final class TakSession implements RequestOrigin, StreamEncoder {
 
   private boolean admitStep(Step step, boolean awaitsContact, EncodingContext context) {
     connectedAtMillis = Math.min(connectedAtMillis, context.nowMillis());
+    if (context.unconfirmed() && !TakEchoes.getTypeSource(step.track()).equals(client.credentialId())) {
+      storedUidsById.putUids(step.track().id(), CotAlertUids.findShown(step.track()), null);
+    } else if (step.previousVersion() == 0) {
+      storedUidsById.removeTrack(step.track().id());
+    }
     if (contacts.showsContact(step.track().id()) || awaitsContact) {
       if (step.previousVersion() == 0) {
         deferTrack(step.track());
@@ -179,16 +190,14 @@ final class TakSession implements RequestOrigin, StreamEncoder {
       return false;
     }
     if (CotEncoder.defersCancellation(step, context)
-        || (CotEncoder.mayBeOutdated(step, context) && !context.isStale(step.track()))) {
+        || CotEncoder.mayBeOutdated(step, context)) {
       deferTrack(step.track());
     }
     Submission submission = authors.findSubmission(authorId, step.track().id());
     Request.Report report = submission == null ? null : submission.report();
     if (submission != null && report != null) {
       Precision precision = context.settings().precision();
-      if (isEcho(step.track(), report, submission, precision)
-          && !changesFurtherAlerts(step)
-          && !hasForeignChange(step, report, submission, precision)) {
+      if (TakEchoes.isOnlyEcho(step, report, submission, precision)) {
         if (!isAuthorResolved && !newTrackIds.contains(step.track().id())) {
           withheldIds.add(step.track().id());
         }
@@ -202,7 +211,8 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   @Override
   public void encodeUpdate(Step step, EncodingContext context, OutputBuffer output) {
     endUnrecordedAlerts(step, context, output);
-    encoder.encodeUpdate(step, context, output);
+    // What this connection alone gets can follow a state of which nothing is known.
+    encoder.encodeUpdate(step, true, context, output);
   }
 
   /** An author's marker is only marked stale, which an expired one already is. */
@@ -272,6 +282,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
     }
     Function<String, @Nullable TrackState> finder = trackFinder;
     if (finder != null) {
+      deleteStoredTracks(finder, context, output);
       sweep.continueSweep(
           context,
           (trackId, marker) ->
@@ -283,6 +294,22 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   public synchronized void encodeContactsSynced(EncodingContext context, OutputBuffer output) {
     hasContacts = true;
     sweep.startSweep(context);
+  }
+
+  /** A track can have ended, and lost its tombstone, while only the stored picture was known. */
+  private void deleteStoredTracks(
+      Function<String, @Nullable TrackState> finder, EncodingContext context, OutputBuffer output) {
+    if (context.status().state() != PostStatus.State.CONNECTED) {
+      return;
+    }
+    List<String> dueIds = storedUidsById.selectTrackIds(id -> MarkerSweep.isDue(id, context));
+    for (String trackId : dueIds.subList(0, Math.min(dueIds.size(), MarkerSweep.MAX_STEP_COUNT))) {
+      CotAlertUids heldUids = Objects.requireNonNull(storedUidsById.findUids(trackId));
+      storedUidsById.removeTrack(trackId);
+      if (finder.apply(trackId) == null) {
+        reconcileMarker(trackId, new Marker(heldUids, "", 0), null, context, output);
+      }
+    }
   }
 
   /** Ends what the picture no longer has of a {@code marker} that the device can hold. */
@@ -344,7 +371,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   private boolean isOwnMarker(TrackState track, Precision precision) {
     Submission submission = authors.findSubmission(authorId, track.id());
     Request.Report report = submission == null ? null : submission.report();
-    return (getTypeSource(track).equals(client.credentialId())
+    return (TakEchoes.getTypeSource(track).equals(client.credentialId())
             && (submission != null || !isFromSecondDevice(track, precision)))
         || (submission != null
             && report != null
@@ -361,103 +388,5 @@ final class TakSession implements RequestOrigin, StreamEncoder {
     return track.attributes().decisions().dropOrigin().operator().equals(client.credentialId())
         || precision.toMillis(track.observation().time()) - ClusterSettings.MAX_FUTURE_MILLIS
             > connectedAtMillis;
-  }
-
-  /**
-   * Returns whether another source has raised or ended an alert in {@code step}, or changed the
-   * identity. A client that always has a report pending would get that from no later step.
-   */
-  private static boolean hasForeignChange(
-      Step step, Request.Report report, Submission submission, Precision precision) {
-    Attributes attributes = step.track().attributes();
-    long alertedAtMillis = getAlertedAtMillis(attributes);
-    if (report.isAlert()
-        && !submission.isRejected()
-        && report.getTimeMillis(precision) > alertedAtMillis) {
-      return false;
-    }
-    TrackState previous = step.previous();
-    String source = report.source();
-    if (hasAlert(step.track())) {
-      return !getTypeSource(step.track()).equals(source)
-          && (previous == null || !previous.attributes().alerts().equals(attributes.alerts()));
-    }
-    if (previous == null ? alertedAtMillis != 0 : hasAlert(previous)) {
-      return attributes.getEvents().stream()
-          .noneMatch(
-              event ->
-                  !event.isAlert()
-                      && event.sources().contains(source)
-                      && event.getStatedAtMillis() >= alertedAtMillis);
-    }
-    return previous != null && hasForeignIdentity(previous.attributes(), attributes, source);
-  }
-
-  /** A further alert has a uid that only this post gives it, so it is never an echo. */
-  private static boolean changesFurtherAlerts(Step step) {
-    return step.previous() == null
-        ? !CotAlertUids.findPossible(step.track()).listFurtherKinds().isEmpty()
-        : !listFurtherAlerts(step.previous()).equals(listFurtherAlerts(step.track()));
-  }
-
-  private static List<Alert> listFurtherAlerts(TrackState track) {
-    List<Alert> alerts = track.attributes().alerts();
-    return hasAlert(track) ? alerts.subList(1, alerts.size()) : List.of();
-  }
-
-  private static boolean hasForeignIdentity(Attributes previous, Attributes next, String source) {
-
-    // A new affiliation also changes a letter of the type, but not the type's source.
-    String typeSource =
-        next.getClaimSource(
-            previous.affiliation() == next.affiliation() ? Field.COT_TYPE : Field.AFFILIATION);
-    return (!previous.cotType().equals(next.cotType()) && !typeSource.equals(source))
-        || (!previous.label().equals(next.label())
-            && !next.getClaimSource(Field.LABEL).equals(source));
-  }
-
-  /** Returns the source of the type that a client gets, which can be that of an ended alert. */
-  static String getTypeSource(TrackState track) {
-    Attributes attributes = track.attributes();
-    if (attributes.isAlert()) {
-      return attributes.alerts().get(0).source();
-    }
-    Event alert = attributes.getLastAlertEvent();
-    return alert != null && attributes.cotType().isEmpty()
-        ? alert.sources().get(0)
-        : attributes.getClaimSource(Field.COT_TYPE);
-  }
-
-  private static long getAlertedAtMillis(Attributes attributes) {
-    Event alert = attributes.getLastAlertEvent();
-    return alert == null ? 0 : alert.getStatedAtMillis();
-  }
-
-  private static boolean hasAlert(TrackState state) {
-    return !state.dropped() && state.attributes().isAlert();
-  }
-
-  private static boolean isEcho(
-      TrackState track, Request.Report report, Submission submission, Precision precision) {
-    Attributes attributes = track.attributes();
-    if (track.observation().time() < report.observation().time()) {
-      return !submission.isRejected() && attributes.getLastAmendment() == null;
-    }
-    boolean isUnderOwnAlert =
-        attributes.isAlert()
-            && getTypeSource(track).equals(report.source())
-            && attributes.cotType().equals(report.description().cotType());
-    boolean isEndOfOwnAlert =
-        track.dropped()
-            && report.isAlert()
-            && getAlertedAtMillis(attributes) == report.getTimeMillis(precision);
-    return AccuracyRounding.canRoundTo(report, track.observation(), precision)
-        && (submission.isWithdrawn() || !(track.dropped() || attributes.isWithdrawn()))
-        && (attributes.getShownCotType().equals(report.description().cotType())
-            || isUnderOwnAlert
-            || isEndOfOwnAlert)
-        && attributes
-            .getShownLabel()
-            .equals(Objects.requireNonNullElse(report.label(), attributes.label()));
   }
 }

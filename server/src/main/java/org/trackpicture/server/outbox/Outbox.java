@@ -313,7 +313,7 @@ public final class Outbox implements AutoCloseable {
     if (!entry.status().needsAttempt()) {
       return entry;
     }
-    if (accessControl.isRevoked(entry.operator())) {
+    if (accessControl.isRevoked(entry.operator()) && entry.findAlertKind() == null) {
       String detail = "credential " + entry.operator().id() + " is revoked";
       return applyResult(entry, new Result.Refused(RefusalReason.INVALID, detail));
     }

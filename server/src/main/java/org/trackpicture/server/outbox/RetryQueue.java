@@ -308,7 +308,7 @@ public final class RetryQueue implements AutoCloseable {
   }
 
   /**
-   * Returns the requests of revoked clients and of a dropped contact. An alert that outlasts the
+   * Returns the revoked requests and those of a dropped contact. An alert that outlasts the
    * drop still needs the positions. Also corrects the times of {@code requests}.
    */
   private List<PendingRequest> findObsolete(List<PendingRequest> requests) {
@@ -316,7 +316,7 @@ public final class RetryQueue implements AutoCloseable {
     List<PendingRequest> obsolete = new ArrayList<>();
     boolean keepsAlert = false;
     for (PendingRequest pending : requests) {
-      if (isRevoked.test(pending.clientId) || contacts.isDropped(pending.request)) {
+      if (isRevokedRequest(pending, requests) || contacts.isDropped(pending.request)) {
         obsolete.add(pending);
       } else {
         keepsAlert |= pending.isAlert();
@@ -326,6 +326,19 @@ public final class RetryQueue implements AutoCloseable {
       obsolete.removeIf(pending -> !isRevoked.test(pending.clientId));
     }
     return obsolete;
+  }
+
+  /** A device can call for help before its capture, so an alert that it has not ended remains. */
+  private boolean isRevokedRequest(PendingRequest pending, List<PendingRequest> requests) {
+    return isRevoked.test(pending.clientId)
+        && (!pending.isAlert()
+            || requests.stream()
+                .anyMatch(
+                    later ->
+                        later.sequenceNumber > pending.sequenceNumber
+                            && later.clientId.equals(pending.clientId)
+                            && later.isEvent()
+                            && !later.isAlert()));
   }
 
   /** An event with a wrong time of receipt would outlast its saved cancellation in the contact. */

@@ -25,7 +25,7 @@ public final class PolledFile implements AutoCloseable {
   private static final int CLOSE_TIMEOUT_MILLIS = 2_000;
 
   /** A preallocated file has between one and two times this much room for longer contents. */
-  private static final int RESERVED_BYTES = 16 * 1024;
+  static final int RESERVED_BYTES = 16 * 1024;
 
   /** Encodes the present contents of the file. */
   public interface Encoder {

@@ -33,6 +33,11 @@ public final class SnapshotFile implements AutoCloseable {
   /** A file of this size is cheap to write at once, and to copy. */
   private static final int SMALL_FILE_BYTES = 256 * 1024;
 
+  /** Behind damage, each offset is tried as the start of a record of at most this size. */
+  private static final int MAX_RECOVERED_BYTES = 16 * 1024;
+
+  private static final int MAX_NUMBER_BYTES = 10;
+
   /** The table, which the file's threads read. */
   public interface Table {
     void encodeRecords(Consumer<byte[]> consumer);
@@ -75,30 +80,67 @@ public final class SnapshotFile implements AutoCloseable {
     return path.resolveSibling(path.getFileName() + ".copy");
   }
 
-  /** Returns the records before the first damaged one. Damage never stops a post's start. */
+  /** Returns the intact records, and keeps a copy of a damaged file. Damage never stops a start. */
   public static <T> List<T> readRecords(Path path, Function<ByteReader, T> decoder) {
     List<T> records = new ArrayList<>();
     try {
-      ByteReader reader =
-          new ByteReader(Files.exists(path) ? Files.readAllBytes(path) : new byte[0]);
-      if (reader.hasRemaining() && reader.readByte() != FORMAT) {
-        throw new MalformedDataException("the format is not " + FORMAT);
+      byte[] contents = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+      int skippedCount = decodeRecords(contents, bytes -> records.add(decoder.apply(bytes)));
+      if (skippedCount > 0) {
+        Path copy = path.resolveSibling(path.getFileName() + ".corrupt");
+        LOGGER.error("{} bytes of {} are unreadable; see the copy {}", skippedCount, path, copy);
+        Files.write(copy, contents);
       }
-      while (reader.hasRemaining() && reader.peekByte() != 0) {
-        byte[] bytes = reader.readBytes();
-        if (reader.readUnsigned() != computeChecksum(bytes)) {
-          throw new MalformedDataException("a checksum is wrong");
-        }
-        records.add(decoder.apply(new ByteReader(bytes)));
-      }
-    } catch (IOException | MalformedDataException exception) {
-      LOGGER.warn(
-          "only the first {} records of {} are readable: {}",
-          records.size(),
-          path,
-          ErrorMessages.describeError(exception));
+    } catch (IOException exception) {
+      LOGGER.error("cannot read or copy {}: {}", path, ErrorMessages.describeError(exception));
     }
     return records;
+  }
+
+  /** Returns the count of damaged bytes. What follows a copy's padding is outdated. */
+  private static int decodeRecords(byte[] contents, Consumer<ByteReader> consumer) {
+    if (contents.length > 0 && contents[0] != FORMAT) {
+      return contents.length;
+    }
+    int skippedCount = 0;
+    int zeroCount = 0;
+    for (int offset = 1; offset < contents.length && zeroCount < PolledFile.RESERVED_BYTES; ) {
+      zeroCount = contents[offset] == 0 ? zeroCount + 1 : 0;
+      int byteCount = zeroCount > 0 ? 0 : decodeRecord(contents, offset, skippedCount > 0, consumer);
+      skippedCount += byteCount == 0 && zeroCount == 0 ? 1 : 0;
+      offset += Math.max(1, byteCount);
+    }
+    return skippedCount;
+  }
+
+  /** Returns the size of the record at {@code offset}, or 0 if none that is intact starts there. */
+  private static int decodeRecord(
+      byte[] contents, int offset, boolean followsDamage, Consumer<ByteReader> consumer) {
+    try {
+      long length = readNumber(contents, offset);
+      int start = offset + countNumberBytes(length);
+      if (length <= 0 || length >= contents.length - start || (followsDamage && length > MAX_RECOVERED_BYTES)) {
+        return 0;
+      }
+      int end = start + (int) length;
+      byte[] bytes = Arrays.copyOfRange(contents, start, end);
+      long checksum = readNumber(contents, end);
+      if (checksum != computeChecksum(bytes)) {
+        return 0;
+      }
+      consumer.accept(new ByteReader(bytes));
+      return end + countNumberBytes(checksum) - offset;
+    } catch (MalformedDataException exception) {
+      return 0;
+    }
+  }
+
+  private static long readNumber(byte[] contents, int offset) {
+    return new ByteReader(Arrays.copyOfRange(contents, offset, offset + MAX_NUMBER_BYTES)).readUnsigned();
+  }
+
+  private static int countNumberBytes(long number) {
+    return new ByteWriter().writeUnsigned(number).getLength();
   }
 
   /**

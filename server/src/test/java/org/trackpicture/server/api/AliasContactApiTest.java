@@ -85,6 +85,19 @@ class AliasContactApiTest extends ApiFixture {
   }
 
   @Test
+  void contactStaysWithAnAliasUntilThePictureHasItsDrop() throws Exception {
+    addUnsavedEmergency();
+    MergeState merge =
+        new MergeState("", "a", NOW_MILLIS - 5_000, Phase.MERGED, Origin.NONE, false, null);
+    TrackFacts merged = ALIAS_FACTS.withMerges(List.of(merge));
+    saveTrack("a", PRIMARY_FACTS.joinFacts(MergedFacts.moveFacts(merged, "b", "a")));
+    assertThat(getContactIds()).contains("b");
+
+    saveTrack("b", merged);
+    assertThat(getContactIds()).containsExactly("a");
+  }
+
+  @Test
   void cancelledEntryOfAnAliasLeavesItsPrimary() throws Exception {
     saveMerge(Phase.MERGED, ALIAS_FACTS);
     post.unreachableShard = SETTINGS.shardMap().getShard("b");

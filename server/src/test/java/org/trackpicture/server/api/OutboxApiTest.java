@@ -556,6 +556,15 @@ class OutboxApiTest extends ApiFixture {
   }
 
   @Test
+  void emergencyOfARevokedCredentialIsSubmitted() throws Exception {
+    token = "secret-operator";
+    addEntry("{\"lat\":54,\"lon\":18,\"cot_type\":\"b-a-o-tbl\"}", 0);
+    accessControl.setRevokedCredentials(List.of("operator-1"));
+
+    assertThat(submitEntries().attributes().isAlert()).isTrue();
+  }
+
+  @Test
   void retiredPostAcceptsNoEntry() throws Exception {
     peerEntriesByName =
         Map.of(

@@ -524,6 +524,20 @@ class FeedSubmitterTest {
     assertThat(retryRequests()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alertOfARevokedClientIsRetriedUnlessItHasEndedIt(boolean hasEnded) {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitter.submitRequest("revoked", ALERT, lastResults::add);
+    submitter.submitRequest(
+        "revoked",
+        hasEnded ? createWithdrawal("sensor", 0, false) : createPosition("sensor", 0, null),
+        lastResults::add);
+    flushBatch();
+
+    assertThat(retryRequests()).isEqualTo(hasEnded ? List.of() : List.of(ALERT));
+  }
+
   @Test
   void eachCredentialIsItsOwnClient() {
     submitter.submitRequest("bravo", ALERT, lastResults::add);

@@ -1,5 +1,7 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.server.fanout.Subscription;
+import org.trackpicture.core.track.Attributes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.server.fanout.FakePost.waitUntil;
 
@@ -113,6 +115,60 @@ class MissedDropsTest implements StreamSink {
             .withDropped(true));
 
     assertThat(connectClient(TrackFilter.ALL)).contains("<link uid='marker'");
+  }
+
+  @Test
+  void endOfAnExerciseClearsItsRemark() {
+    String event = CotDecoderTest.createEvent("marker", "a-h-G", "");
+    TrackState exercise =
+        CotRoundTrip.createTrack(CotRoundTrip.decodeReport(event.replace("how=", "opex='e' how="), "sensor"));
+    post.fanOut.onTrack(exercise);
+    assertThat(connectClient(TrackFilter.ALL)).contains("EXERCISE.");
+    chunks.clear();
+
+    Attributes real = CotRoundTrip.createTrack(CotRoundTrip.decodeReport(event, "sensor")).attributes();
+    post.fanOut.onTrack(new TrackState("marker", 3, 1, 0, exercise.observation(), real, false));
+
+    waitUntil(() -> getReceivedText().contains("uid='marker'"));
+    assertThat(getReceivedText()).contains("<remarks").doesNotContain("EXERCISE.");
+  }
+
+  @Test
+  void staleTrackLosesTheRemarkOfAnOutageAfterIt() {
+    post.state = PostStatus.State.CUT_OFF;
+    post.unreachableShard = FakePost.SETTINGS.shardMap().getShard("marker");
+    post.nowMillis = FakePost.NOW_MILLIS + 120_000;
+    publishTrack("marker", "a-h-G", false);
+    assertThat(connectClient(TrackFilter.ALL)).contains("State as of");
+    chunks.clear();
+
+    post.unreachableShard = -1;
+    post.state = PostStatus.State.CONNECTED;
+
+    waitUntil(() -> getReceivedText().contains("uid='marker'"));
+    assertThat(getReceivedText()).containsPattern("<remarks(/>|></remarks>)");
+  }
+
+  @Test
+  void storedTrackThatTheLivePictureLacksIsDeleted() {
+    post.state = PostStatus.State.RECOVERING;
+    post.fanOut.onStoredPicture(
+        List.of(FakePost.createTrack("ended", 1, 0, false), FakePost.createTrack("live", 1, 0, false)));
+    post.fanOut.startThread(post);
+    Subscription subscription =
+        post.fanOut.openSubscription(
+            new SubscriptionRequest(TrackFilter.ALL, SubscriptionRequest.Mode.STREAM, false, true, true),
+            session,
+            this);
+    session.setTrackFinder(subscription::findMatchingTrack);
+    waitUntil(() -> getReceivedText().contains("uid='ended'"));
+
+    post.fanOut.onTrack(FakePost.createTrack("live", 2, 0, false));
+    post.fanOut.awaitCycle().join();
+    post.state = PostStatus.State.CONNECTED;
+
+    waitUntil(() -> getReceivedText().contains("<link uid='ended'"));
+    assertThat(getReceivedText()).doesNotContain("<link uid='live'");
   }
 
   @Test

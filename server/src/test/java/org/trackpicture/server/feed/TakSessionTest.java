@@ -192,6 +192,19 @@ class TakSessionTest {
     assertThat(admitDuringReport(null, cancelled)).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"access='SECRET'", "opex='e'"})
+  void authorGetsAnotherSourcesMarking(String attribute) {
+    TrackState position = submitReport("a-f-G", 1);
+    String event = CotDecoderTest.createEvent("marker", "a-f-G", "");
+    TrackState marked =
+        FakePost.joinRequests(
+            position, CotRoundTrip.decodeReport(event.replace("how=", attribute + " how="), "bravo"));
+
+    assertThat(admitDuringReport(position, marked)).isTrue();
+    assertThat(admitDuringReport(marked, marked)).isFalse();
+  }
+
   @Test
   void secondDeviceWithTheAuthorsCertificateGetsAForcedDelete() {
     TakSession second = openSession(new TakAuthors(), "alpha");

@@ -38,6 +38,34 @@ class SnapshotFileTest {
     }
   }
 
+  /** The offsets are those of the format, and of the first record's length, contents and checksum. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 2", "2, 2", "500, 2", "1028, 2"})
+  void damageCostsOnlyItsRecord(int offset, int expectedCount) throws IOException {
+    recordCount.set(3);
+    openFile().close();
+    Path path = directory.resolve("table");
+    byte[] contents = Files.readAllBytes(path);
+    contents[offset] ^= 0x55;
+    Files.write(path, contents);
+
+    assertThat(SnapshotFile.readRecords(path, reader -> 1)).hasSize(expectedCount);
+    assertThat(directory.resolve("table.corrupt")).hasBinaryContent(contents);
+  }
+
+  @Test
+  void copyThatHasShrunkHasNoEarlierRecords() {
+    recordCount.set(100);
+    try (SnapshotFile file = openFile().addPreallocatedCopy()) {
+      file.storeChanges().join();
+    }
+    recordCount.set(1);
+    openFile().addPreallocatedCopy().close();
+
+    assertThat(SnapshotFile.readRecords(directory.resolve("table.copy"), reader -> 1)).hasSize(1);
+    assertThat(directory.resolve("table.copy.corrupt")).doesNotExist();
+  }
+
   private SnapshotFile openFile() {
     return new SnapshotFile(
         directory.resolve("table"),
