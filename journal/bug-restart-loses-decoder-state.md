@@ -10,6 +10,7 @@ feed's ordinary squawk or status after the restart ended no emergency.
 - A decoder kept its values, its signals and the objects behind ASTERIX track numbers only in memory. So a second aircraft could also take the address of one in distress.
 - After a restart it looked for its own signal in the track's view, which shows one emergency. `POST /v1/reports` did the same.
 - A post that has crashed and is cut off can lack the track altogether.
+- A CoT sender's own alerts were known only per connection, so its `b-a-o-can` after a restart also ended an officer's emergency.
 - A message that raised a signal did not look at all, so an emergency flag replaced "Squawk 7700", and the next cleared flag ended it.
 
 **Fix.** `PersistentDecoder` writes each feed's state to `feed-NAME.PROTOCOL` in the data directory, and reads it at the start. `LiveSignal` finds a source's signal

@@ -1,5 +1,7 @@
 package org.trackpicture.server.feed;
 
+import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -48,9 +50,11 @@ final class CotDecoder extends FeedDecoder {
     long receivedAtMillis;
   }
 
-  private record SenderTrack(String source, String trackId) {}
+  record SenderTrack(String source, String trackId) {}
 
-  record StoredState(List<String> exerciseIds) {}
+  record StoredAlerts(SenderTrack key, List<AlertKind> kinds, long receivedAtMillis) {}
+
+  record StoredState(List<String> exerciseIds, List<StoredAlerts> alerts) {}
 
   private final String flowTagName;
   private final Set<String> exerciseIds = Collections.newSetFromMap(new LruMap<>(MAX_TRACK_COUNT));
@@ -66,12 +70,27 @@ final class CotDecoder extends FeedDecoder {
 
   @Override
   public Record copyState(long minTimeMillis) {
-    return new StoredState(List.copyOf(exerciseIds));
+    List<StoredAlerts> alerts = new ArrayList<>();
+    raisedAlerts.forEach(
+        (key, raised) -> {
+          // A device sends its alert only once, and that lasts for at least a day.
+          if (raised.receivedAtMillis >= minTimeMillis - TimeUnit.DAYS.toMillis(1)) {
+            alerts.add(new StoredAlerts(key, List.copyOf(raised.kinds), raised.receivedAtMillis));
+          }
+        });
+    return new StoredState(List.copyOf(exerciseIds), alerts);
   }
 
   @Override
   public void restoreState(byte[] bytes) {
-    exerciseIds.addAll(RecordCodec.decode(bytes, StoredState.class).exerciseIds());
+    StoredState state = RecordCodec.decode(bytes, StoredState.class);
+    exerciseIds.addAll(state.exerciseIds());
+    for (StoredAlerts stored : state.alerts()) {
+      RaisedAlerts raised = new RaisedAlerts();
+      raised.kinds.addAll(stored.kinds());
+      raised.receivedAtMillis = stored.receivedAtMillis();
+      raisedAlerts.put(stored.key(), raised);
+    }
   }
 
   @Override
@@ -226,7 +245,7 @@ final class CotDecoder extends FeedDecoder {
         new CotReportParser(event, sink.getOptionalValues()).parseAlert(type, detail.xml());
     RaisedAlerts raised =
         raisedAlerts.computeIfAbsent(
-            new SenderTrack(source, alert.trackId()), unused -> new RaisedAlerts());
+            createKey(source, alert.trackId(), sink), unused -> new RaisedAlerts());
     raised.kinds.add(AlertKind.fromCotType(type));
     raised.receivedAtMillis = receivedAtMillis;
     sink.onReport(resolveExercise(alert), true);
@@ -259,17 +278,17 @@ final class CotDecoder extends FeedDecoder {
     String uid = event.getAttribute(CotEvent.EVENT, "uid");
     long timeMillis = event.parseTime("time");
     // A device can also have such a uid itself, so the cancellation still applies to the whole uid.
+    boolean isTooLong = uid.getBytes(StandardCharsets.UTF_8).length > ReportFields.MAX_TRACK_ID_BYTES;
     boolean isFurtherAlert =
-        !raisedAlerts.containsKey(new SenderTrack(source, uid))
+        (isTooLong || !raisedAlerts.containsKey(createKey(source, uid, sink)))
             && cancelFurtherAlert(uid, timeMillis, sink);
-    if (isFurtherAlert
-        && uid.getBytes(StandardCharsets.UTF_8).length > ReportFields.MAX_TRACK_ID_BYTES) {
+    if (isFurtherAlert && isTooLong) {
       return;
     }
     String trackId = ReportFields.checkTrackId(uid);
     AlertKind namedKind = AlertKind.fromCotType(type);
     Set<AlertKind> kinds =
-        findRaisedKinds(new SenderTrack(source, trackId), receivedAtMillis, sink);
+        findRaisedKinds(createKey(source, trackId, sink), receivedAtMillis, sink);
     if (namedKind == null && kinds.size() > 1 && kinds.contains(AlertKind.EVACUATION)) {
       kinds.stream()
           .filter(kind -> kind != AlertKind.EVACUATION)
@@ -284,15 +303,22 @@ final class CotDecoder extends FeedDecoder {
     }
   }
 
+  private static SenderTrack createKey(String source, String trackId, FeedSink sink) {
+    return new SenderTrack(sink.getSenderName(trackId, source), trackId);
+  }
+
   /** Returns none once the picture shows only the alerts of other senders. */
   private Set<AlertKind> findRaisedKinds(SenderTrack key, long receivedAtMillis, FeedSink sink) {
-    RaisedAlerts raised = raisedAlerts.get(key);
-    if (raised == null) {
-      return Set.of();
+    Set<AlertKind> liveKinds = sink.findOwnAlertKinds(key.trackId());
+    if (liveKinds.isEmpty() && !raisedAlerts.containsKey(key)) {
+      return liveKinds;
     }
+    RaisedAlerts raised = raisedAlerts.computeIfAbsent(key, unused -> new RaisedAlerts());
+    raised.kinds.addAll(liveKinds);
     if (receivedAtMillis - raised.receivedAtMillis > SETTLING_MILLIS
+        && liveKinds.isEmpty()
         && sink.findShownAlertKind(key.trackId()) != null
-        && !sink.hasLiveAlert(key.trackId())) {
+        && !sink.canLackAlerts()) {
       raised.kinds.clear();
     }
     raised.receivedAtMillis = receivedAtMillis;

@@ -1,5 +1,9 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.ShownAlert;
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelException;
@@ -225,14 +229,26 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   @Override
-  public boolean hasLiveAlert(String trackId) {
+  public Set<AlertKind> findOwnAlertKinds(String trackId) {
     TrackState track = findAlertedTrack(trackId);
     if (track == null) {
-      return false;
+      return Set.of();
     }
     String source = resolveSource(trackId, Description.NONE);
     return TrackView.findLiveAlerts(track.attributes().facts().explicitFacts()).stream()
-        .anyMatch(alert -> alert.source().equals(source));
+        .filter(alert -> alert.source().equals(source))
+        .map(ShownAlert::kind)
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public boolean canLackAlerts() {
+    return services.post().getStatus().state() == PostStatus.State.RECOVERING;
+  }
+
+  @Override
+  public String getSenderName(String trackId, String connection) {
+    return resolveSource(trackId, Description.NONE);
   }
 
   private @Nullable TrackState findAlertedTrack(String trackId) {

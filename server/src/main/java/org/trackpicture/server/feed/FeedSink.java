@@ -1,5 +1,6 @@
 package org.trackpicture.server.feed;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.server.report.OptionalValues;
@@ -23,9 +24,19 @@ public interface FeedSink extends DistressSignals.Output {
     onDelete(trackId, timeMillis, false);
   }
 
-  /** Returns whether the picture has an alert of the sender, even behind another one. */
-  default boolean hasLiveAlert(String trackId) {
+  /** Returns the kinds of the sender's alerts in the picture, even behind other senders'. */
+  default Set<AlertKind> findOwnAlertKinds(String trackId) {
+    return Set.of();
+  }
+
+  /** Returns whether the post has restarted, and can still lack the alerts that it had saved. */
+  default boolean canLackAlerts() {
     return false;
+  }
+
+  /** Returns the sender's name for {@code trackId}, which outlasts its {@code connection}. */
+  default String getSenderName(String trackId, String connection) {
+    return connection;
   }
 
   /** {@code detail} names the field and the value. */

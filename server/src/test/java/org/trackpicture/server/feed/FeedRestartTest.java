@@ -151,6 +151,31 @@ class FeedRestartTest {
         .allMatch(Request.Report.class::isInstance);
   }
 
+  /** Without the file only the picture has the own alert, and after a crash only the file can. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancellationOfAnOwnCotAlertLeavesAnotherSendersEmergency(boolean lacksPicture) throws IOException {
+    keepsStateFile = lacksPicture;
+    String alert = CotDecoderTest.createEvent("u", "b-a-o-tbl", "");
+    sendMessage("first", FeedProtocol.COT, alert);
+    if (lacksPicture) {
+      post.close();
+      post = new FakePost();
+      post.openRetryQueue(Files.createDirectory(directory.resolve("without-retries")));
+      post.state = PostStatus.State.RECOVERING;
+      post.fanOut.startThread(post);
+    }
+    messageCount += 10;
+    sendMessage("second", FeedProtocol.COT, alert.replace("08:00:00", "08:00:02"));
+    sendMessage(
+        "first",
+        FeedProtocol.COT,
+        CotDecoderTest.createEvent("u", "b-a-o-can", "").replace("08:00:00", "08:00:04"));
+
+    assertThat(post.requests).last().isInstanceOf(Request.Withdrawal.class);
+    assertThat(getMarks("u").alerts()).extracting(Alert::source).containsExactly("second@kestrel");
+  }
+
   @Test
   void emergencyFlagDoesNotReplaceAnEmergencySquawk() {
     sendMessage("first", FeedProtocol.SBS, "MSG,6,1,1,A1,1,,,,,,,,,,,,7700,0,-1,0,");
