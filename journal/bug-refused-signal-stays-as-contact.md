@@ -1,4 +1,4 @@
-# A refused 7700 stayed as a contact (CN8)
+# A refused 7700 stayed as a contact (CN8, OU7)
 
 **Found by** an independent test of the clients and connectors.
 
@@ -6,8 +6,9 @@
 
 **Cause.** `SignalEndings` looked for the signal only in the saved picture.
 
-**Fix.** It also reads the contact. A signal that only the contact has is ended without a kind, so that a refused record never leads to the end of another source's emergency.
+**Fix.** It also reads the contact. A signal that only the contact has is ended only there, so that a refused record never leads to the end of a saved alert. The first fix submitted a
+cancellation without a kind, and an independent test of it (OU7) lost that source's saved evacuation request.
 
 **Test.** `LocalLayerApiTest.savedOrdinarySquawkEndsTheRefusedSignalOfItsSourceAlone`.
 
-**Cost.** That cancellation also ends the same source's other alerts of the track.
+**Cost.** The contact also loses other sources' unsaved emergencies, until they are saved.

@@ -1,4 +1,4 @@
-# A restart early in an outage lost a feed's reports (CN4)
+# A restart early in an outage lost a feed's reports (CN4, OU8)
 
 **Found by** an independent test of the clients and connectors.
 
@@ -6,7 +6,7 @@
 
 **Cause.** An ordinary report entered the retry table only with its first result, which takes 4.5 s when the link has just failed.
 
-**Fix.** `OpenAttempts` lists the batches without results. While the post is not connected, each poll of the file adds their requests that have a contact or no reachable owner. A clean stop adds all.
+**Fix.** `OpenAttempts` lists the batches without results. While the post is not connected or misses any shard's owner (OU8, a site's outage, which the first fix overlooked), each poll of the file adds their requests that have a contact or no reachable owner. A clean stop adds all.
 Adding every report at its receipt was rejected, because it would put the table's lock and compaction on the usual path.
 
 **Test.** `FeedSubmitterTest.restartLosesNoReportThatAwaitsItsFirstResult`.

@@ -1,4 +1,4 @@
-# `b-a-o-can` did not end another sender's warning after an own alert (CN11)
+# `b-a-o-can` did not end another sender's warning after an own alert (CN11, OU1)
 
 **Found by** an independent test of the clients and connectors.
 
@@ -6,9 +6,12 @@
 
 **Cause.** The decoder never forgot the kinds that a sender had raised.
 
-**Fix.** It forgets them if the picture shows only other senders' alerts, 5 s after the sender's last alert or cancellation. Forgetting them at the cancellation was rejected: a copy of it
-would end another sender's emergency, and an alert can also end in other ways.
+**Fix.** A sender's first cancellation after its alert concerns its own alerts, and so does each copy, which states the same time. A later one ends the shown warning, unless the picture
+still has an alert of that sender.
 
-**Test.** `CotCancellationTest.senderWhoseOwnAlertHasEndedCancelsAnotherSendersWarning` and `copyOfACancellationLeavesAnotherSendersWarning`.
+**What failed.** The first fix forgot the kinds once the picture showed only other senders' alerts. An independent test of that fix (OU1) found that this is the state after the first of
+two copies, so the second ended another source's breach.
+
+**Test.** `CotCancellationTest`.
 
 **Cost.** None.

@@ -96,7 +96,7 @@ public final class FormerMarkings {
     return source.source().indexOf(SEPARATOR) >= 0;
   }
 
-  private static List<SourceFacts> getRecords(TrackFacts facts) {
+  public static List<SourceFacts> getRecords(TrackFacts facts) {
     // Every output of a track calls this, and nearly no track has a record.
     for (int index = 0; index < facts.sources().size(); index++) {
       if (isRecord(facts.sources().get(index))) {

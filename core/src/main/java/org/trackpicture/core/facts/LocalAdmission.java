@@ -69,6 +69,8 @@ public final class LocalAdmission {
         report != null && verdict.outcome() == Outcome.IMPLAUSIBLE && !report.isAlert()
             ? null
             : admission.admitRequest(request, shown, shownFacts, verdict, nowMillis);
-    return admitted == null ? null : admitted.facts();
+    return admitted == null
+        ? null
+        : FormerMarkings.updateRecords(admitted.facts(), shownFacts, admitted.facts());
   }
 }

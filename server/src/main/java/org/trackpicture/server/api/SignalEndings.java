@@ -34,7 +34,7 @@ final class SignalEndings {
   /** What the picture showed before the request, for each track of {@link #statements}. */
   private final Map<String, @Nullable LiveSignal> shownSignalsByTrack = new HashMap<>();
 
-  /** The tracks without a saved signal. The end of a refused one must end no other source's. */
+  /** The tracks without a saved signal. A refused one ends only in the contact. */
   private final Set<String> unsavedIds = new HashSet<>();
 
   private final List<Statement> statements = new ArrayList<>();
@@ -82,7 +82,7 @@ final class SignalEndings {
 
   /**
    * Returns the cancellations by the index of their record. The records that {@code results} refuse
-   * neither raise nor deny a signal.
+   * neither raise nor deny a signal. A signal that only a contact has is ended there.
    */
   Map<Integer, Request> getCancellations(List<Result> results) {
     Map<String, @Nullable LiveSignal> signalsByTrack = new HashMap<>(shownSignalsByTrack);
@@ -101,13 +101,13 @@ final class SignalEndings {
       } else if (signal != null
           && (signal.distress().isSquawk() ? statement.hasSquawk() : statement.hasState())) {
         signalsByTrack.remove(trackId);
-        cancellationsByIndex.put(
-            statement.index(),
-            Request.Withdrawal.createCancellation(
-                trackId,
-                source,
-                timeMillis,
-                unsavedIds.contains(trackId) ? null : AlertKind.EMERGENCY));
+        Request cancellation =
+            Request.Withdrawal.createCancellation(trackId, source, timeMillis, AlertKind.EMERGENCY);
+        if (unsavedIds.contains(trackId)) {
+          fanOut.getLocalContacts().addAcceptedRequests(List.of(cancellation));
+        } else {
+          cancellationsByIndex.put(statement.index(), cancellation);
+        }
       }
     }
     return cancellationsByIndex;

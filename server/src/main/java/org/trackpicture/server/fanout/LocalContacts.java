@@ -17,9 +17,12 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.FormerMarkings;
 import org.trackpicture.core.facts.LocalAdmission;
 import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.RequestFacts;
+import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.facts.TrackVersions;
 import org.trackpicture.core.merge.AliasRequests;
@@ -463,6 +466,14 @@ public final class LocalContacts {
   /** Returns what {@code stated} says under its own id, with the position that was admitted. */
   private TrackFacts createAliasFacts(Request stated, TrackFacts admitted) {
     TrackFacts facts = RequestFacts.createFacts(stated, settings);
+    for (SourceFacts period : FormerMarkings.getRecords(admitted)) {
+      facts =
+          facts.joinFacts(
+              TrackFacts.NONE.withSources(
+                  List.of(
+                      new SourceFacts(
+                          Scope.OWN, Scope.getSourceName(period.source()), 0, period.claims()))));
+    }
     Position position = admitted.position();
     Position statedPosition = facts.position();
     return facts.withPosition(

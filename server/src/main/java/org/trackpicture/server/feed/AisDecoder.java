@@ -176,7 +176,7 @@ final class AisDecoder extends FeedDecoder {
     if (isActive || signals.getSignal(payload.readTrackId(), sink) == Distress.AIS_BEACON) {
       signals.reportSignal(
           payload.readTrackId(),
-          isActive ? selectBeaconSignal(payload.readTrackId(), sink) : null,
+          isActive ? selectBeaconSignal(payload.readTrackId(), time, sink) : null,
           VESSEL,
           position.correctTime(time.getLatestMillis(position)),
           time.isStated(),
@@ -190,7 +190,12 @@ final class AisDecoder extends FeedDecoder {
       signals.reportSignal(trackId, null, VESSEL, time.millis(), time.isStated(), sink);
     } else if (BEACON_ACTIVE.matcher(text).matches()) {
       signals.reportSignal(
-          trackId, selectBeaconSignal(trackId, sink), VESSEL, time.millis(), time.isStated(), sink);
+          trackId,
+          selectBeaconSignal(trackId, time, sink),
+          VESSEL,
+          time.millis(),
+          time.isStated(),
+          sink);
     } else if (MAYDAY.matcher(text).matches() && !TransponderIds.isCoastStation(trackId)) {
       signals.reportSignal(
           trackId, Distress.AIS_MAYDAY, VESSEL, time.millis(), time.isStated(), sink);
@@ -198,8 +203,8 @@ final class AisDecoder extends FeedDecoder {
   }
 
   /** A beacon's signal continues a MAYDAY, which the next ordinary status would otherwise end. */
-  private Distress selectBeaconSignal(String trackId, FeedSink sink) {
-    return signals.getSignal(trackId, sink) == Distress.AIS_MAYDAY
+  private Distress selectBeaconSignal(String trackId, MessageTime time, FeedSink sink) {
+    return signals.getLiveSignal(trackId, time.millis(), sink) == Distress.AIS_MAYDAY
         ? Distress.AIS_MAYDAY
         : Distress.AIS_BEACON;
   }

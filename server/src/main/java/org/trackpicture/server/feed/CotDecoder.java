@@ -1,9 +1,8 @@
 package org.trackpicture.server.feed;
 
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.trackpicture.core.track.AlertKind;
@@ -41,18 +41,19 @@ final class CotDecoder extends FeedDecoder {
 
   private static final int MAX_TRACK_COUNT = 100_000;
 
-  /** The picture has an alert or its end within this time, in which its copies also arrive. */
-  private static final long SETTLING_MILLIS = 5_000;
-
-  /** The kinds that a sender has raised, and the receipt of its last alert or cancellation. */
+  /** The kinds that a sender has raised, and the receipt of the last one. */
   private static final class RaisedAlerts {
     final Set<AlertKind> kinds = EnumSet.noneOf(AlertKind.class);
     long receivedAtMillis;
+
+    /** The stated time of the cancellation that has followed them, or 0. */
+    long cancelledAtMillis;
   }
 
   record SenderTrack(String source, String trackId) {}
 
-  record StoredAlerts(SenderTrack key, List<AlertKind> kinds, long receivedAtMillis) {}
+  record StoredAlerts(
+      SenderTrack key, List<AlertKind> kinds, long receivedAtMillis, long cancelledAtMillis) {}
 
   record StoredState(List<String> exerciseIds, List<StoredAlerts> alerts) {}
 
@@ -75,7 +76,12 @@ final class CotDecoder extends FeedDecoder {
         (key, raised) -> {
           // A device sends its alert only once, and that lasts for at least a day.
           if (raised.receivedAtMillis >= minTimeMillis - TimeUnit.DAYS.toMillis(1)) {
-            alerts.add(new StoredAlerts(key, List.copyOf(raised.kinds), raised.receivedAtMillis));
+            alerts.add(
+                new StoredAlerts(
+                    key,
+                    List.copyOf(raised.kinds),
+                    raised.receivedAtMillis,
+                    raised.cancelledAtMillis));
           }
         });
     return new StoredState(List.copyOf(exerciseIds), alerts);
@@ -89,6 +95,7 @@ final class CotDecoder extends FeedDecoder {
       RaisedAlerts raised = new RaisedAlerts();
       raised.kinds.addAll(stored.kinds());
       raised.receivedAtMillis = stored.receivedAtMillis();
+      raised.cancelledAtMillis = stored.cancelledAtMillis();
       raisedAlerts.put(stored.key(), raised);
     }
   }
@@ -232,7 +239,7 @@ final class CotDecoder extends FeedDecoder {
       CotEvent event, String type, String source, long receivedAtMillis, FeedSink sink) {
     if (type.equals(CANCELLATION_TYPE)
         || Boolean.parseBoolean(event.findAttribute(CotEvent.EMERGENCY, "cancel"))) {
-      reportCancellation(event, type, source, receivedAtMillis, sink);
+      reportCancellation(event, type, source, sink);
       return;
     }
     // The echo of an alert has the time of the latest position, so it would be a new alert.
@@ -248,6 +255,7 @@ final class CotDecoder extends FeedDecoder {
             createKey(source, alert.trackId(), sink), unused -> new RaisedAlerts());
     raised.kinds.add(AlertKind.fromCotType(type));
     raised.receivedAtMillis = receivedAtMillis;
+    raised.cancelledAtMillis = 0;
     sink.onReport(resolveExercise(alert), true);
     if (!detail.isComplete()) {
       sink.onEvent("detail_truncated");
@@ -269,8 +277,7 @@ final class CotDecoder extends FeedDecoder {
   }
 
   /** ATAK ends an emergency and a geofence breach with one type, but no request for evacuation. */
-  private void reportCancellation(
-      CotEvent event, String type, String source, long receivedAtMillis, FeedSink sink) {
+  private void reportCancellation(CotEvent event, String type, String source, FeedSink sink) {
     if (isOwnControlEvent(event)) {
       sink.onEvent("repeated");
       return;
@@ -278,7 +285,8 @@ final class CotDecoder extends FeedDecoder {
     String uid = event.getAttribute(CotEvent.EVENT, "uid");
     long timeMillis = event.parseTime("time");
     // A device can also have such a uid itself, so the cancellation still applies to the whole uid.
-    boolean isTooLong = uid.getBytes(StandardCharsets.UTF_8).length > ReportFields.MAX_TRACK_ID_BYTES;
+    boolean isTooLong =
+        uid.getBytes(StandardCharsets.UTF_8).length > ReportFields.MAX_TRACK_ID_BYTES;
     boolean isFurtherAlert =
         (isTooLong || !raisedAlerts.containsKey(createKey(source, uid, sink)))
             && cancelFurtherAlert(uid, timeMillis, sink);
@@ -287,8 +295,7 @@ final class CotDecoder extends FeedDecoder {
     }
     String trackId = ReportFields.checkTrackId(uid);
     AlertKind namedKind = AlertKind.fromCotType(type);
-    Set<AlertKind> kinds =
-        findRaisedKinds(createKey(source, trackId, sink), receivedAtMillis, sink);
+    Set<AlertKind> kinds = findRaisedKinds(createKey(source, trackId, sink), timeMillis, sink);
     if (namedKind == null && kinds.size() > 1 && kinds.contains(AlertKind.EVACUATION)) {
       kinds.stream()
           .filter(kind -> kind != AlertKind.EVACUATION)
@@ -307,21 +314,22 @@ final class CotDecoder extends FeedDecoder {
     return new SenderTrack(sink.getSenderName(trackId, source), trackId);
   }
 
-  /** Returns none once the picture shows only the alerts of other senders. */
-  private Set<AlertKind> findRaisedKinds(SenderTrack key, long receivedAtMillis, FeedSink sink) {
+  /**
+   * A sender's first cancellation after its alert, and each copy of that, concerns its own alerts,
+   * even if they have ended in another way. For a later one, this returns none.
+   */
+  private Set<AlertKind> findRaisedKinds(SenderTrack key, long timeMillis, FeedSink sink) {
     Set<AlertKind> liveKinds = sink.findOwnAlertKinds(key.trackId());
     if (liveKinds.isEmpty() && !raisedAlerts.containsKey(key)) {
       return liveKinds;
     }
     RaisedAlerts raised = raisedAlerts.computeIfAbsent(key, unused -> new RaisedAlerts());
-    raised.kinds.addAll(liveKinds);
-    if (receivedAtMillis - raised.receivedAtMillis > SETTLING_MILLIS
-        && liveKinds.isEmpty()
-        && sink.findShownAlertKind(key.trackId()) != null
-        && !sink.canLackAlerts()) {
-      raised.kinds.clear();
+    if (raised.cancelledAtMillis == 0) {
+      raised.cancelledAtMillis = timeMillis;
+    } else if (timeMillis > raised.cancelledAtMillis && liveKinds.isEmpty()) {
+      return liveKinds;
     }
-    raised.receivedAtMillis = receivedAtMillis;
+    raised.kinds.addAll(liveKinds);
     return raised.kinds;
   }
 

@@ -1,7 +1,5 @@
 package org.trackpicture.server.feed;
 
-import org.trackpicture.core.track.Markings;
-import org.trackpicture.core.track.Attributes;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +7,8 @@ import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Markings;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.server.fanout.EncodingContext;
@@ -94,8 +94,8 @@ final class CotEncoder implements StreamEncoder {
     TrackState previous = step.previous();
     if (previous == null) {
       Attributes attributes = step.track().attributes();
-      return !attributes.isAlert() && (attributes.getLastAlertEvent() != null
-          || attributes.values().exercise() != null);
+      return !attributes.isAlert()
+          && (attributes.getLastAlertEvent() != null || attributes.values().exercise() != null);
     }
     Markings markings = Markings.fromTrack(previous, context.settings().precision());
     return markings.isExercise()
@@ -105,7 +105,8 @@ final class CotEncoder implements StreamEncoder {
         || !describeDiskRecovery(previous, context).isEmpty();
   }
 
-  void encodeUpdate(Step step, boolean replacesRemarks, EncodingContext context, OutputBuffer output) {
+  void encodeUpdate(
+      Step step, boolean replacesRemarks, EncodingContext context, OutputBuffer output) {
     if (mayBeOutdated(step, context)) {
       long asOfMillis =
           context.status().clusterTimeMillis() - getLagMillis(step.track().id(), context);
@@ -118,7 +119,8 @@ final class CotEncoder implements StreamEncoder {
       encodeState(step, List.of(UNCONFIRMED_NOTE), false, context, output);
     } else {
       List<String> notes = describeDiskRecovery(step.track(), context);
-      encodeState(step, notes.isEmpty() && replacesRemarks ? List.of("") : notes, false, context, output);
+      encodeState(
+          step, notes.isEmpty() && replacesRemarks ? List.of("") : notes, false, context, output);
     }
   }
 

@@ -78,8 +78,8 @@ record CotTrackEvent(TrackState track, Precision precision) {
   }
 
   /**
-   * {@code alert} is the one that the event shows. {@code notes} join its remarks, and even an empty
-   * one replaces those that the client holds.
+   * {@code alert} is the one that the event shows. {@code notes} join its remarks, and even an
+   * empty one replaces those that the client holds.
    */
   void appendDetails(StringBuilder xml, @Nullable Alert alert, List<String> notes) {
     Attributes attributes = track.attributes();

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.ingress.Ingress;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.server.collection.LruMap;
@@ -120,6 +121,17 @@ public final class DistressSignals {
             markedMillisByTrack.put(trackId, state.alertedAtMillis()), state.alertedAtMillis())) {
       sink.onUncertainAlert(trackId, state.alertedAtMillis());
     }
+  }
+
+  /** Returns the track's signal, unless the picture shows that its alert has ended. */
+  @Nullable Distress getLiveSignal(String trackId, long timeMillis, FeedSink sink) {
+    State state = findState(trackId, sink);
+    return state != null
+            && (Math.abs(timeMillis - state.alertedAtMillis()) < Ingress.TIMEOUT_MILLIS
+                || !sink.lacksLiveSignal(trackId)
+                || sink.canLackAlerts())
+        ? state.distress()
+        : null;
   }
 
   /** Returns the track's signal, or null. */

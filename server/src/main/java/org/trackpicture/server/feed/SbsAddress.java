@@ -118,8 +118,8 @@ final class SbsAddress {
       return List.of(holder, sender);
     }
     // An aircraft in distress that has fallen silent keeps its track, which shows where it was.
-    if ((holder.positionCount > 1 && holder.position.timeMillis() >= sender.firstMillis)
-        || hasSignal.test(addressId)) {
+    if (holder.positionCount > 1
+        && (holder.position.timeMillis() >= sender.firstMillis || hasSignal.test(addressId))) {
       holder.ownId = addressId;
       sender.ownId = selectFurtherId();
     } else {

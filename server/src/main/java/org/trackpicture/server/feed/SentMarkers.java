@@ -88,8 +88,7 @@ final class SentMarkers {
         ? markersByKey.size() < MAX_MARKER_COUNT + (attributes.isAlert() ? RESERVED_ALERT_COUNT : 0)
         : held.untilMillis() < untilMillis || !alertUids.removeUids(held.alertUids()).isEmpty()) {
       joinMarker(
-          key,
-          new Marker(alertUids, TakEchoes.getTypeSource(track), untilMillis + RENEWAL_MILLIS));
+          key, new Marker(alertUids, TakEchoes.getTypeSource(track), untilMillis + RENEWAL_MILLIS));
       hasChanged.set(true);
     }
   }

@@ -1,32 +1,18 @@
 package org.trackpicture.server.feed;
 
-import org.trackpicture.core.track.Markings;
-import java.net.InetSocketAddress;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.Event;
-import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
-import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Markings;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.server.fanout.EncodingContext;
-import org.trackpicture.server.fanout.LocalContact;
-import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.Step;
-import org.trackpicture.server.fanout.StreamEncoder;
-import org.trackpicture.server.feed.SentMarkers.Marker;
 import org.trackpicture.server.feed.TakAuthors.Submission;
 
 /** Decides whether a step tells a TAK client only what it has reported itself. */
@@ -34,7 +20,8 @@ final class TakEchoes {
   private TakEchoes() {}
 
   /** {@code report} is the client's last one of the track. */
-  static boolean isOnlyEcho(Step step, Request.Report report, Submission submission, Precision precision) {
+  static boolean isOnlyEcho(
+      Step step, Request.Report report, Submission submission, Precision precision) {
     return isEcho(step.track(), report, submission, precision)
         && !changesFurtherAlerts(step)
         && !hasForeignChange(step, report, submission, precision);

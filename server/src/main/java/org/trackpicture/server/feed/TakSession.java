@@ -1,6 +1,5 @@
 package org.trackpicture.server.feed;
 
-import org.trackpicture.core.track.Markings;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
@@ -10,13 +9,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.AccuracyRounding;
-import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
-import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
@@ -58,7 +54,9 @@ final class TakSession implements RequestOrigin, StreamEncoder {
    */
   private final ClientMarkers.UidMap deferredUidsById;
 
-  /** The stored tracks of other sources that the client holds, until the live picture has their ids. */
+  /**
+   * The stored tracks of other sources that the client holds, until the live picture has their ids.
+   */
   private final ClientMarkers.UidMap storedUidsById;
 
   private boolean isAuthorResolved;
@@ -178,7 +176,8 @@ final class TakSession implements RequestOrigin, StreamEncoder {
 
   private boolean admitStep(Step step, boolean awaitsContact, EncodingContext context) {
     connectedAtMillis = Math.min(connectedAtMillis, context.nowMillis());
-    if (context.unconfirmed() && !TakEchoes.getTypeSource(step.track()).equals(client.credentialId())) {
+    if (context.unconfirmed()
+        && !TakEchoes.getTypeSource(step.track()).equals(client.credentialId())) {
       storedUidsById.putUids(step.track().id(), CotAlertUids.findShown(step.track()), null);
     } else if (step.previousVersion() == 0) {
       storedUidsById.removeTrack(step.track().id());
@@ -189,8 +188,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
       }
       return false;
     }
-    if (CotEncoder.defersCancellation(step, context)
-        || CotEncoder.mayBeOutdated(step, context)) {
+    if (CotEncoder.defersCancellation(step, context) || CotEncoder.mayBeOutdated(step, context)) {
       deferTrack(step.track());
     }
     Submission submission = authors.findSubmission(authorId, step.track().id());

@@ -56,6 +56,9 @@ record RequestCompaction(Precision precision) {
         runEnd = index;
       }
     }
+    if (!redundant.isEmpty()) {
+      redundant.removeAll(findMarkingChanges(reports));
+    }
     if (names.size() > 2) {
       names.sort(
           Comparator.comparingLong(
@@ -63,6 +66,20 @@ record RequestCompaction(Precision precision) {
       redundant.addAll(names.subList(1, names.size() - 1));
     }
     return redundant;
+  }
+
+  /** A value keeps the marking of the period in which it was stated. */
+  private static List<PendingRequest> findMarkingChanges(List<PendingRequest> reports) {
+    List<PendingRequest> changes = new ArrayList<>();
+    String lastMarking = null;
+    for (int index = 0; index < reports.size(); index++) {
+      String marking = getReport(reports, index).description().marking();
+      if (marking != null && !marking.equals(lastMarking)) {
+        changes.add(reports.get(index));
+        lastMarking = marking;
+      }
+    }
+    return changes;
   }
 
   /**

@@ -308,8 +308,8 @@ public final class RetryQueue implements AutoCloseable {
   }
 
   /**
-   * Returns the revoked requests and those of a dropped contact. An alert that outlasts the
-   * drop still needs the positions. Also corrects the times of {@code requests}.
+   * Returns the revoked requests and those of a dropped contact. An alert that outlasts the drop
+   * still needs the positions. Also corrects the times of {@code requests}.
    */
   private List<PendingRequest> findObsolete(List<PendingRequest> requests) {
     correctTimes(requests);
@@ -418,11 +418,13 @@ public final class RetryQueue implements AutoCloseable {
   /** An attempt that an outage has met gets its results only after 4.5 s. */
   private long pollOtherChangeCount() {
     PostStatus status = post.getStatus();
-    if (status.state() != PostStatus.State.CONNECTED) {
+    if (status.state() != PostStatus.State.CONNECTED
+        || !status.shards().stream().allMatch(PostStatus.Shard::ownerAlive)) {
       openAttempts.forEachRequest(
           pending -> {
             String trackId = pending.request.trackId();
-            if (!mayReachOwner(status, trackId) || contacts.findContact(trackId) != null) {
+            if (!status.shards().get(settings.shardMap().getShard(trackId)).ownerAlive()
+                || contacts.findContact(trackId) != null) {
               table.addRequest(pending);
             }
           });

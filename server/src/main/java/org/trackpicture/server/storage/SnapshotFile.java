@@ -106,7 +106,8 @@ public final class SnapshotFile implements AutoCloseable {
     int zeroCount = 0;
     for (int offset = 1; offset < contents.length && zeroCount < PolledFile.RESERVED_BYTES; ) {
       zeroCount = contents[offset] == 0 ? zeroCount + 1 : 0;
-      int byteCount = zeroCount > 0 ? 0 : decodeRecord(contents, offset, skippedCount > 0, consumer);
+      int byteCount =
+          zeroCount > 0 ? 0 : decodeRecord(contents, offset, skippedCount > 0, consumer);
       skippedCount += byteCount == 0 && zeroCount == 0 ? 1 : 0;
       offset += Math.max(1, byteCount);
     }
@@ -119,7 +120,9 @@ public final class SnapshotFile implements AutoCloseable {
     try {
       long length = readNumber(contents, offset);
       int start = offset + countNumberBytes(length);
-      if (length <= 0 || length >= contents.length - start || (followsDamage && length > MAX_RECOVERED_BYTES)) {
+      if (length <= 0
+          || length >= contents.length - start
+          || (followsDamage && length > MAX_RECOVERED_BYTES)) {
         return 0;
       }
       int end = start + (int) length;
@@ -136,7 +139,8 @@ public final class SnapshotFile implements AutoCloseable {
   }
 
   private static long readNumber(byte[] contents, int offset) {
-    return new ByteReader(Arrays.copyOfRange(contents, offset, offset + MAX_NUMBER_BYTES)).readUnsigned();
+    return new ByteReader(Arrays.copyOfRange(contents, offset, offset + MAX_NUMBER_BYTES))
+        .readUnsigned();
   }
 
   private static int countNumberBytes(long number) {

@@ -16,6 +16,7 @@ import org.trackpicture.core.facts.TrackVersions;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
@@ -95,6 +96,23 @@ class AliasContactApiTest extends ApiFixture {
 
     saveTrack("b", merged);
     assertThat(getContactIds()).containsExactly("a");
+  }
+
+  @Test
+  void aliasLabelKeepsTheMarkingUnderWhichItWasStated() throws Exception {
+    saveMerge(Phase.MERGED, ALIAS_FACTS);
+    waitForFanOut();
+    post.fanOut
+        .getLocalContacts()
+        .addAcceptedRequests(
+            List.of(
+                createReport(
+                    "b", 2_000, Description.ofLabel("COBRA").withValue(Field.MARKING, "SECRET")),
+                createReport(
+                    "b", 1_000, Description.NONE.withValue(Field.MARKING, "UNCLASSIFIED"))));
+    waitForFanOut();
+
+    assertThat(sendGet("/v1/local-contacts?known=true").text()).contains("SECRET + UNCLASSIFIED");
   }
 
   @Test

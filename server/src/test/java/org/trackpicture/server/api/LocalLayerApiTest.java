@@ -239,8 +239,18 @@ class LocalLayerApiTest extends ApiFixture {
     submitReports(record.formatted(NOW_MILLIS / 1000, "1200"));
 
     assertThat(getContact().path("alert").asBoolean()).isFalse();
-    assertThat(((Request.Withdrawal) post.requests.get(post.requests.size() - 1)).alertKind())
-        .isNull();
+    assertThat(post.requests).noneMatch(Request.Withdrawal.class::isInstance);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void contactsLabelKeepsTheMarkingUnderWhichItWasStated(boolean isSaved) throws Exception {
+    post.refusalReason = isSaved ? null : RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("a", 8_000, 1, "\"label\":\"COBRA\",\"marking\":\"SECRET\""));
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("a", 1_000, 1.001, "\"marking\":\"UNCLASSIFIED\""));
+
+    assertThat(getContact().get("marking").asText()).isEqualTo("SECRET + UNCLASSIFIED");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,49 @@ class CotCancellationTest {
     sendEvent("device", "b-a-o-can", 20);
 
     assertThat(getKinds()).containsExactly(AlertKind.EMERGENCY);
+  }
+
+  @Test
+  void lateCopyOfACancellationLeavesAnotherSendersBreach() {
+    sendEvent("fence", "b-a-g", 1);
+    sendEvent("device", "b-a-o-tbl", 2);
+    sendEvent("device", "b-a-o-can", 3);
+    sendEvent("fence", "a-f-G", 12);
+    sendEvent("device", "b-a-o-can", 3);
+
+    assertThat(getKinds()).containsExactly(AlertKind.BREACH);
+  }
+
+  @Test
+  void cancellationOfAnAlertThatAnotherHasEndedLeavesOtherAlerts() {
+    sendEvent("fence", "b-a-g", 1);
+    sendEvent("device", "b-a-o-tbl", 2);
+    sendEvent("officer", "b-a-o-can", 3);
+    sendEvent("device", "b-a-o-can", 12);
+
+    assertThat(getKinds()).containsExactly(AlertKind.BREACH);
+  }
+
+  @Test
+  void beaconAfterACancelledMaydayEndsWithItsStatus() {
+    int mmsi = 219_000_001;
+    String trackId = "mmsi:" + mmsi;
+    sendSentence(AisSentences.encodeSafetyText(mmsi, "MAYDAY"));
+    feeds.sendMessage(
+        "officer",
+        FeedProtocol.COT,
+        createEvent("b-a-o-can", 1).replace("'u'", "'" + trackId + "'"));
+    for (int status : new int[] {14, 0}) {
+      IntStream.range(0, 8).forEach(second -> feeds.advanceSecond());
+      String bits = AisSentences.encodePosition(mmsi, 54 + status / 1e4, 18, 10, 0, 60);
+      sendSentence(AisSentences.replaceField(bits, 38, 4, status));
+
+      assertThat(feeds.getTrack(trackId).attributes().isAlert()).isEqualTo(status == 14);
+    }
+  }
+
+  private void sendSentence(String bits) {
+    feeds.sendMessage("ais", FeedProtocol.AIS, AisSentences.createSentences(bits)[0]);
   }
 
   private void sendEvent(String feedName, String type, int second) {

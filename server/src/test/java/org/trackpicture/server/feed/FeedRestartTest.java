@@ -154,7 +154,8 @@ class FeedRestartTest {
   /** Without the file only the picture has the own alert, and after a crash only the file can. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void cancellationOfAnOwnCotAlertLeavesAnotherSendersEmergency(boolean lacksPicture) throws IOException {
+  void cancellationOfAnOwnCotAlertLeavesAnotherSendersEmergency(boolean lacksPicture)
+      throws IOException {
     keepsStateFile = lacksPicture;
     String alert = CotDecoderTest.createEvent("u", "b-a-o-tbl", "");
     sendMessage("first", FeedProtocol.COT, alert);

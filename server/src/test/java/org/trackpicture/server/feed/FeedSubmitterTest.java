@@ -30,6 +30,8 @@ import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Markings;
 import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
@@ -225,6 +227,23 @@ class FeedSubmitterTest {
     assertThat(sequenceRequests(retryRequests()).attributes().label()).isEqualTo("BANDIT");
     submitRequest(createPosition("radar", 3, null));
     assertThat(post.requests).endsWith(createPosition("radar", 3, null));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OWNER_UNREACHABLE", "OVERLOADED"})
+  void labelKeepsTheMarkingOfItsPeriod(RefusalReason reason) {
+    post.refusalReason = reason;
+    for (int second = -10; second < 0; second++) {
+      Description description =
+          second == -5
+              ? Description.ofLabel("VIPER")
+              : Description.NONE.withValue(Field.MARKING, second == -6 ? "SECRET" : "UNCLASSIFIED");
+      submitRequest(createReport("radar", second, description));
+    }
+
+    assertThat(
+            Markings.fromTrack(sequenceRequests(retryRequests()), SETTINGS.precision()).markings())
+        .contains("SECRET");
   }
 
   @Test
@@ -470,15 +489,17 @@ class FeedSubmitterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restartLosesNoReportThatAwaitsItsFirstResult(boolean isCrash) throws Exception {
+  @CsvSource({"false, CONNECTED", "true, CUT_OFF", "true, CONNECTED"})
+  void restartLosesNoReportThatAwaitsItsFirstResult(boolean isCrash, PostStatus.State state)
+      throws Exception {
     Path restarted = Files.createDirectory(directory.resolve("restarted"));
     Path file = directory.resolve("retries");
     Request report = createPosition("radar", -1, null);
     post.resultGate = new CompletableFuture<>();
     submitRequest(report);
     if (isCrash) {
-      refuseRequests();
+      post.state = state;
+      post.unreachableShard = SETTINGS.shardMap().getShard("u");
       FakePost.waitUntil(() -> SnapshotFile.readRecords(file, reader -> 1).size() == 1);
     }
     retries.close();

@@ -1,7 +1,5 @@
 package org.trackpicture.server.feed;
 
-import org.trackpicture.server.fanout.Subscription;
-import org.trackpicture.core.track.Attributes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.server.fanout.FakePost.waitUntil;
 
@@ -15,11 +13,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.StreamSink;
+import org.trackpicture.server.fanout.Subscription;
 import org.trackpicture.server.fanout.SubscriptionRequest;
 
 /** What a TAK client receives when its own picture can differ from the post's. */
@@ -121,12 +121,14 @@ class MissedDropsTest implements StreamSink {
   void endOfAnExerciseClearsItsRemark() {
     String event = CotDecoderTest.createEvent("marker", "a-h-G", "");
     TrackState exercise =
-        CotRoundTrip.createTrack(CotRoundTrip.decodeReport(event.replace("how=", "opex='e' how="), "sensor"));
+        CotRoundTrip.createTrack(
+            CotRoundTrip.decodeReport(event.replace("how=", "opex='e' how="), "sensor"));
     post.fanOut.onTrack(exercise);
     assertThat(connectClient(TrackFilter.ALL)).contains("EXERCISE.");
     chunks.clear();
 
-    Attributes real = CotRoundTrip.createTrack(CotRoundTrip.decodeReport(event, "sensor")).attributes();
+    Attributes real =
+        CotRoundTrip.createTrack(CotRoundTrip.decodeReport(event, "sensor")).attributes();
     post.fanOut.onTrack(new TrackState("marker", 3, 1, 0, exercise.observation(), real, false));
 
     waitUntil(() -> getReceivedText().contains("uid='marker'"));
@@ -153,11 +155,13 @@ class MissedDropsTest implements StreamSink {
   void storedTrackThatTheLivePictureLacksIsDeleted() {
     post.state = PostStatus.State.RECOVERING;
     post.fanOut.onStoredPicture(
-        List.of(FakePost.createTrack("ended", 1, 0, false), FakePost.createTrack("live", 1, 0, false)));
+        List.of(
+            FakePost.createTrack("ended", 1, 0, false), FakePost.createTrack("live", 1, 0, false)));
     post.fanOut.startThread(post);
     Subscription subscription =
         post.fanOut.openSubscription(
-            new SubscriptionRequest(TrackFilter.ALL, SubscriptionRequest.Mode.STREAM, false, true, true),
+            new SubscriptionRequest(
+                TrackFilter.ALL, SubscriptionRequest.Mode.STREAM, false, true, true),
             session,
             this);
     session.setTrackFinder(subscription::findMatchingTrack);

@@ -128,6 +128,17 @@ class SbsDuplicateAddressTest {
   }
 
   @Test
+  void oneWrongFirstPositionDoesNotSplitAnAircraftInDistress() {
+    sendSeconds(1, "7700", null);
+    sendSeconds(5, null, "7700");
+    sendSeconds(1, null, "1200");
+
+    assertThat(getLatitude(FIRST_ID)).isCloseTo(SECOND_LATITUDE, within(0.01));
+    assertThat(describeAlerts(FIRST_ID)).isEmpty();
+    assertThat(feeds.getTrack(SECOND_ID)).isNull();
+  }
+
+  @Test
   void bothAircraftGetBothCallsignsAndNeitherVelocity() {
     sendSeconds(5, "1200", "1200");
     sendLine("MSG,1,1,1,A1,1,,,,,SWR12,,,,,,,,,,,");

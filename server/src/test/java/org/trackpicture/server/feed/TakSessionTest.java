@@ -199,7 +199,8 @@ class TakSessionTest {
     String event = CotDecoderTest.createEvent("marker", "a-f-G", "");
     TrackState marked =
         FakePost.joinRequests(
-            position, CotRoundTrip.decodeReport(event.replace("how=", attribute + " how="), "bravo"));
+            position,
+            CotRoundTrip.decodeReport(event.replace("how=", attribute + " how="), "bravo"));
 
     assertThat(admitDuringReport(position, marked)).isTrue();
     assertThat(admitDuringReport(marked, marked)).isFalse();

@@ -38,7 +38,9 @@ class SnapshotFileTest {
     }
   }
 
-  /** The offsets are those of the format, and of the first record's length, contents and checksum. */
+  /**
+   * The offsets are those of the format, and of the first record's length, contents and checksum.
+   */
   @ParameterizedTest
   @CsvSource({"0, 0", "1, 2", "2, 2", "500, 2", "1028, 2"})
   void damageCostsOnlyItsRecord(int offset, int expectedCount) throws IOException {
