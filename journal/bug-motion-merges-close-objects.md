@@ -1,6 +1,6 @@
 # R14: `auto_merge` merges two close objects that no sensor sees both
 
-Found by the project's own records. Open.
+Found by the project's own records. It cannot be decided, and is marked.
 
 **How it shows.** Two aircraft without labels fly 20 m apart, and each is seen by one radar. They become one track.
 
@@ -13,6 +13,11 @@ latencies, and refuses it if any two ids differ in label, squawk or address. `au
 reports, so a vehicle that parked 9 km from the other stayed hidden. Without a common address, it now ends at 2 km beyond three standard deviations and 1.5 times the stated speed
 (`Kinematics.isExplainedByBias`). The scan allows 900 m for two biases, so the owner needs no estimate of its own. `MergedIdsTest.mergeByMotionEndsOnceNoBiasExplainsTheDistance` shows it.
 
-**What remains.** While the objects stay together, any rule that keeps them apart also keeps apart every aircraft that two radars see, which is `auto_merge = false`.
+**No rule decides it.** While the objects stay together, any rule that keeps them apart also keeps apart every aircraft that two radars see, which is `auto_merge = false`.
 
-**Test.** `DuplicateDetectorTest.twoCloseObjectsThatOneRadarEachSeesStayApart` is an expected failure.
+**The mark.** By default, the product refuses to guess: it shows both tracks, and only lists them. With `auto_merge`, a track whose ids only their motion has merged has `merge_uncertain` in the API, the streams,
+the history, the CSV picture, the exports and the Java client, and a note in the console and in TAK's remarks. An operator's merge of the same ids removes it. Each post derives it from the version's merges and addresses, so no
+format changes. A federate gets the track without its aliases, and without this mark.
+
+**Test.** `DuplicateDetectorTest.mergeByMotionIsMarkedAsUncertainUntilAnOperatorConfirmsIt` runs both histories. It replaces the expected failure, which required the opposite of `tracksOfOneObjectAreCertain` for the same reports.
+`TrackFieldsApiTest` and `CotTrackFieldsTest` check the outputs.

@@ -98,6 +98,7 @@ export interface TrackDetails extends TrackClaims {
   unshared_by?: string;
   /** The aliases, whose reports and decisions apply to this track. */
   merged_ids?: string[];
+  merge_uncertain?: true;
   dropped_at?: number;
   revived_at?: number;
   /** When the origin of an import last returned it to an earlier position. */

@@ -101,6 +101,7 @@ export function getMarks(track: TrackView): string[] {
     (track.details.conflicts ?? findFederateDispute(track)) && "CONFLICT",
     track.details.undated && "UNDATED",
     track.details.withdrawn && "WITHDRAWN",
+    track.details.merge_uncertain && "MERGED?",
   ].filter((mark) => typeof mark === "string");
 }
 
@@ -120,6 +121,7 @@ export function getNotes(track: TrackView, timeMillis: number): string[] {
     (track.flags & UNCONFIRMED_FLAG) !== 0 &&
       "Unconfirmed: recovered from a disk, and possibly out of date.",
     details.withdrawn && "Its sender has withdrawn it.",
+    details.merge_uncertain && "Merged by motion: it can be several objects.",
     details.unshared_by &&
       `${capitalizeText(details.unshared_by)} stopped sharing an alert that can still be live.`,
     Math.abs(track.latitude) > MAX_LATITUDE &&

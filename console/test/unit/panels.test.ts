@@ -73,6 +73,12 @@ test("an uncertain alert and an undated position are marked in plain words", () 
   assert.match(getNotes(track, 0).join(), /before or after it.*states no time/);
 });
 
+test("a merge by motion is marked as uncertain", () => {
+  const [track] = createScene(createPicture([{ details: { merge_uncertain: true } }])).list.rows;
+  assert.deepEqual(getMarks(track), ["MERGED?"]);
+  assert.match(getNotes(track, 0).join(), /can be several objects/);
+});
+
 test("alarms name the unreachable owner, its tracks and the pair, and no shard", () => {
   const alarms = [
     {

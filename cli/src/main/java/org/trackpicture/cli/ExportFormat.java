@@ -46,7 +46,8 @@ enum ExportFormat {
                   "merged_into",
                   "dropped_at",
                   "revived_at",
-                  "origin"))
+"origin",
+"merge_uncertain"))
           .toList();
 
   String getStart() {

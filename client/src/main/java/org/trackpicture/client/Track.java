@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param noFix whether the track has no position, so that {@code lat} and {@code lon} are 0
  * @param unsharedBy the federate that has stopped sharing an alert which can still be live
  * @param steppedBackAt when the origin of an import last returned it to an earlier position
+ * @param mergeUncertain whether only their motion has merged some ids, so they can be two objects
  */
 public record Track(
     String trackId,
@@ -77,7 +78,8 @@ public record Track(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> mergedIds,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noFix,
     @Nullable String unsharedBy,
-    @Nullable Long steppedBackAt) {
+    @Nullable Long steppedBackAt,
+@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mergeUncertain) {
   /** The values with which {@code source} contradicts the track. It agrees where one is null. */
   public record Conflict(
       String source,
@@ -201,10 +203,7 @@ public record Track(
         null,
         null,
         false,
-        List.of(),
-        false,
-        null,
-        null);
+        List.of(), false, null, null, false);
   }
 
   public Track(

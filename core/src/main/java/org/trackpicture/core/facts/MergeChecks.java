@@ -101,6 +101,25 @@ public final class MergeChecks {
   }
 
   /**
+   * Returns whether only their motion has merged two ids of the track. Two close objects that no
+   * sensor sees both send the same reports, until they part.
+   */
+  public static boolean hasUncertainMerge(TrackFacts facts) {
+    return MergeTree.hasAliases(facts.merges())
+        && facts.merges().stream()
+            .filter(merge -> merge.isActive() && merge.isAutomatic() && !merge.aliasId().isEmpty())
+            .anyMatch(merge -> !hasCommonAddress(facts, merge));
+  }
+
+  private static boolean hasCommonAddress(TrackFacts facts, MergeState merge) {
+    Predicate<String> isOfAlias = id -> MergeTree.isInSubtree(facts, id, merge.aliasId());
+    List<Object> addresses =
+        getClaims(MergedFacts.selectFacts(facts, isOfAlias), Field.ICAO_ADDRESS).toList();
+    return getClaims(MergedFacts.selectFacts(facts, isOfAlias.negate()), Field.ICAO_ADDRESS)
+        .anyMatch(addresses::contains);
+  }
+
+  /**
    * Returns whether the id of {@code source} and that of the track's position claim one address.
    */
   static boolean haveOneAddress(TrackState held, String source) {

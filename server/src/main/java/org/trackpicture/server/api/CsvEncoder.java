@@ -50,7 +50,7 @@ public final class CsvEncoder implements StreamEncoder {
 
   /** Only {@code alerts} has the less severe alerts, and whether an alert's order is uncertain. */
   private static final List<String> PICTURE_COLUMNS =
-      Stream.concat(COLUMNS.stream(), Stream.of("alerts")).toList();
+      Stream.concat(COLUMNS.stream(), Stream.of("merge_uncertain", "alerts")).toList();
 
   /**
    * A spreadsheet evaluates such a cell. An apostrophe is escaped too, so a reader can undo this.

@@ -1,5 +1,6 @@
 package org.trackpicture.server.api;
 
+import org.trackpicture.core.facts.MergeChecks;
 import static org.trackpicture.server.fanout.OutputBuffer.encodeText;
 
 import java.util.List;
@@ -52,6 +53,7 @@ final class TrackDetailsJson {
   private static final byte[] REPORTED_LABEL = encodeText(",\"reported_label\":");
   private static final byte[] STEPPED_BACK_AT = encodeText(",\"stepped_back_at\":");
   private static final byte[] REVIVED_AT = encodeText(",\"revived_at\":");
+  private static final byte[] MERGE_UNCERTAIN = encodeText(",\"merge_uncertain\":true");
   private static final byte[] MERGED_IDS = encodeText(",\"merged_ids\":[");
   static final byte[] MERGED_INTO = encodeText(",\"merged_into\":");
   static final byte[] DROPPED_AT = encodeText(",\"dropped_at\":");
@@ -117,6 +119,9 @@ final class TrackDetailsJson {
       output.putBytes(MERGED_IDS);
       mergedIds.forEach(id -> output.putJsonString(id).putByte(','));
       output.setByte(output.getLength() - 1, ']');
+      if (MergeChecks.hasUncertainMerge(attributes.facts().explicitFacts())) {
+        output.putBytes(MERGE_UNCERTAIN);
+      }
     }
     writeText(MERGED_INTO, getPrimaryId(attributes), output);
     writeText(ORIGIN, Scope.ofSource(attributes.source()).cluster(), output);

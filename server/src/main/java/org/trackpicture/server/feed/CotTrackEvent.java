@@ -1,5 +1,6 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.core.facts.MergeChecks;
 import static org.trackpicture.server.report.CotXml.appendAttribute;
 import static org.trackpicture.server.report.CotXml.appendOptionalNumber;
 import static org.trackpicture.server.report.CotXml.appendRequiredNumber;
@@ -134,6 +135,9 @@ record CotTrackEvent(TrackState track, Precision precision) {
           "The alert of "
               + Instant.ofEpochMilli(alert.statedAtMillis())
               + " is uncertain: it may have been cancelled.");
+    }
+    if (MergeChecks.hasUncertainMerge(track.attributes().facts().explicitFacts())) {
+      remarks.add("Merged by motion: it can be several objects.");
     }
     remarks.addAll(notes);
     Observation observation = track.observation();

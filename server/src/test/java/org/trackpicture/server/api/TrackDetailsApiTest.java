@@ -239,7 +239,7 @@ class TrackDetailsApiTest extends ApiFixture {
           .containsExactly(
               """
               "'-a",2027-01-15T07:59:59.900Z,54.3,-0.0001,,,,"air","unknown",\
-              "'=SUM(1,""ż"")",,,,,,,,,,,,,,,1,false,,""");
+              "'=SUM(1,""ż"")",,,,,,,,,,,,,,,1,false,,,""");
     }
   }
 

@@ -196,6 +196,18 @@ class TrackFieldsApiTest extends ApiFixture {
   }
 
   @Test
+  void mergeByMotionIsMarkedInJsonAndCsv() throws Exception {
+    TrackState track = FakePost.joinRequests(null, createReport("radar", HOSTILE, 0));
+    publishVersion(FakePost.mergeByMotion(track), 1);
+
+    assertThat(sendGet("/v1/tracks/a").text())
+        .contains("\"merged_ids\":[\"az\"],\"merge_uncertain\":true");
+    assertThat(sendGet("/v1/tracks", "Accept", MediaTypes.CSV).text())
+        .contains(",merge_uncertain,alerts\r\n")
+        .endsWith(",true,\r\n");
+  }
+
+  @Test
   void dropStatesItsTimeAndWhetherItIsAnExpiry() throws Exception {
     TrackState track = FakePost.joinRequests(null, createReport("radar", HOSTILE, 0));
     publishVersion(track, 1);

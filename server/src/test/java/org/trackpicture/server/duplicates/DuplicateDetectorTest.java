@@ -1,5 +1,9 @@
 package org.trackpicture.server.duplicates;
 
+import org.trackpicture.core.facts.MergeChecks;
+import org.trackpicture.core.facts.MergedFacts;
+import org.trackpicture.core.facts.MergeState;
+import org.trackpicture.core.track.Origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -50,6 +54,12 @@ class DuplicateDetectorTest {
   private final Set<String> certainPairs = new TreeSet<>();
   private double noiseMetres = NOISE_METRES;
   private boolean statesAccuracy = true;
+  private double biasMetres = BIAS_METRES;
+  private final ClusterSettings settings =
+      new ClusterSettings(Precision.STANDARD, new ShardMap(List.of(), 1, 1), 1_800_000, 100);
+  private final ShardLog log = new ShardLog();
+  private final Sequencer sequencer =
+      new Sequencer(settings, log, 1, 1, () -> 100, new ObservationHistory());
 
   @Test
   void tracksOfOneObjectAreCertain() {
@@ -94,15 +104,33 @@ class DuplicateDetectorTest {
     assertThat(certainPairs).isNotEmpty().allMatch(pair -> pair.contains("single"));
   }
 
-  @Test
-  @ExpectedFailure(bug = "motion-merges-close-objects", message = "certain pairs")
-  void twoCloseObjectsThatOneRadarEachSeesStayApart() {
+  /** One object with a bias of 320 m, and two that are 20 m apart, send the same reports. */
+  @ParameterizedTest
+  @CsvSource({"0, 320", "20, 300"})
+  void mergeByMotionIsMarkedAsUncertainUntilAnOperatorConfirmsIt(double eastMetres, double bias) {
+    biasMetres = bias;
     addTracks(0, "w1");
-    addTracks(20, "e2");
+    addTracks(eastMetres, "e2");
+    scanTracks();
+    assertThat(certainPairs).containsExactly("e2 w1");
 
+    transferAlias(Origin.NONE);
+    assertThat(isMergeUncertain()).isTrue();
+
+    transferAlias(new Origin("watch", START_MILLIS));
+    assertThat(isMergeUncertain()).isFalse();
+  }
+
+  @Test
+  void mergeByAnAddressIsNotMarked() {
+    for (String id : List.of("w1", "e2")) {
+      tracks.add(new Track(id, 0, 100, 0, AIRCRAFT.withValue(Field.ICAO_ADDRESS, "4b1908")));
+    }
     scanTracks();
 
-    assertThat(certainPairs).as("certain pairs").isEmpty();
+    transferAlias(Origin.NONE);
+
+    assertThat(isMergeUncertain()).isFalse();
   }
 
   @Test
@@ -294,13 +322,19 @@ class DuplicateDetectorTest {
     }
   }
 
+  private void transferAlias(Origin origin) {
+    MergeState merge = new MergeState("e2", START_MILLIS, MergeState.Phase.MERGING, origin, false);
+    Request transfer = MergedFacts.createTransfer(log.getTrack("w1"), merge, "e2", settings);
+    assertThat(sequencer.sequenceRequest(transfer, START_MILLIS + 60_000))
+        .isInstanceOf(Result.Saved.class);
+  }
+
+  private boolean isMergeUncertain() {
+    return MergeChecks.hasUncertainMerge(log.getTrack("e2").attributes().facts().explicitFacts());
+  }
+
   private void scanTracks() {
-    Precision precision = Precision.STANDARD;
-    ClusterSettings settings =
-        new ClusterSettings(precision, new ShardMap(List.of(), 1, 1), 1_800_000, 100);
-    ShardLog log = new ShardLog();
-    Sequencer sequencer = new Sequencer(settings, log, 1, 1, () -> 100, new ObservationHistory());
-    DuplicateDetector detector = new DuplicateDetector(precision);
+    DuplicateDetector detector = new DuplicateDetector(settings.precision());
     SplittableRandom random = new SplittableRandom(1);
     for (int scan = -SCAN_COUNT / 2; scan < SCAN_COUNT / 2; scan++) {
       long nowMillis = START_MILLIS + (long) scan * DuplicateDetector.SCAN_INTERVAL_MILLIS;
@@ -326,7 +360,7 @@ class DuplicateDetectorTest {
     double eastMetres =
         track.eastMetres()
             + track.eastSpeed() * seconds
-            + (isEast ? BIAS_METRES : 0)
+            + (isEast ? biasMetres : 0)
             + random.nextGaussian() * noiseMetres;
     return new Request.Report(
         track.id(),

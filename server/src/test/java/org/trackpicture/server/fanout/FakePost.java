@@ -1,5 +1,6 @@
 package org.trackpicture.server.fanout;
 
+import org.trackpicture.core.facts.MergeState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -313,6 +314,13 @@ public final class FakePost implements PostHandle, AutoCloseable {
     return held == null
         ? joined
         : held.withContents(held.observation(), joined.attributes(), joined.dropped());
+  }
+
+  /** Returns {@code track} with an alias that has merged automatically, and has no address. */
+  public static TrackState mergeByMotion(TrackState track) {
+    MergeState merge =
+        new MergeState(track.id() + "z", "", 1, MergeState.Phase.MERGED, Origin.NONE, false, null);
+    return joinRequests(track, new Request.Facts(track.id(), TrackFacts.NONE.joinMerge(merge)));
   }
 
   /** Returns an emergency at the position of {@code track}. */

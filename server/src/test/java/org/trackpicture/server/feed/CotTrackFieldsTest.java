@@ -190,6 +190,12 @@ class CotTrackFieldsTest {
   }
 
   @Test
+  void mergeByMotionHasARemark() {
+    assertThat(encodeStep(null, FakePost.mergeByMotion(CotRoundTrip.createTrack(POSITION))))
+        .contains("<remarks>Merged by motion");
+  }
+
+  @Test
   void unconfirmedTrackHasARemark() {
     TrackState track = CotRoundTrip.createTrack(POSITION);
 

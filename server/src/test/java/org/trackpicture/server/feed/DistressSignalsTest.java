@@ -1,5 +1,6 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -133,6 +134,20 @@ class DistressSignalsTest {
     assertThat(sbs.reports)
         .map(report -> (report.observedAtMillis() - RecordingSink.NOW_MILLIS) / 1_000)
         .isEqualTo(expectedSecond == null ? List.of(100L) : List.of(100L, expectedSecond));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "short-signal-after-clock-step", message = "alerts")
+  void shortSignalAfterAClockStepIsRaised() {
+    long receiptMillis = 200_000;
+    for (String message : List.of("01:40,7700", "03:20,1200", "02:30,7700", "02:32,7700")) {
+      sbs.decodeAt(
+          receiptMillis += 2_000,
+          "MSG,6,1,1,A1,1,2027/01/15,08:%s,,,,,,,,,,%s,0,0,0,"
+              .formatted(message.substring(0, 5), message.substring(6)));
+    }
+
+    assertThat(getSignals(sbs)).as("alerts").hasSize(2);
   }
 
   @Test
