@@ -27,6 +27,10 @@ the limit of 32 merges already handle this form. `MergedIdsTest.lateDecisionsRea
 **Stale marks (REC8).** An independent check of a record of requests found that a sensor's late stale mark left its own emergency at the separated alias. It is now copied as a cancellation, as within a
 merged track (`MergedIdsTest.lateStaleMarkEndsItsSensorsAlertAtASeparatedAlias`).
 
+**A slow clock (MG5).** An independent test found that a cancellation from a sensor with a slow clock looked late, and ended the emergency of an id that had been separated. Each ingress now measures its
+senders' clocks from one report of each submission, and copies only if the merge lasted until the latest time that this allows. A sender without reports at that post is taken at its word.
+`MergedIdsTest.cancellationReachesASeparatedAliasOnlyIfItIsLateAndNotItsClock` runs both histories.
+
 **Tests.** `MergedIdsTest.amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth`, `cancellationThatArrivesAfterTheSeparationEndsTheAlertOfTheAlias` and
 `lateAmendmentFromBetweenTwoSeparationsLeavesTheOtherId`. `TrackModel` now keeps the former merges, so `TrackModelTest` compares chains too.
 

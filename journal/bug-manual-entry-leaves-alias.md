@@ -9,6 +9,9 @@ only entered by hand also counted as idle, which ended its merge.
 
 **Fix.** An entry stays with the id that it names. A drop compares its time exactly with the entries of every id, and an export takes an import's marks for each of them.
 
-**Test.** `MergedIdsTest.manualEntryStaysWithTheAliasThatItNames`.
+**What failed (MG1).** Entries for two ids were then two sources, so the earlier one hid the later one. An independent test of this fix found that. A later entry's values now also replace those of
+the other ids' entries, with their marking, if the ids were one track by then (`SharedDecisions.shareEntries`).
 
-**Cost.** Entries for two ids of one track are two sources, so they can conflict. It needs cluster version 8.
+**Test.** `MergedIdsTest.manualEntryStaysWithTheAliasThatItNames` and `laterManualEntryWinsWhicheverIdItNames`.
+
+**Cost.** It needs cluster version 8.

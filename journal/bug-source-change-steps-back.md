@@ -27,6 +27,9 @@ at most half the expiry time (`ReportingSources.isBehindByBias`). That also hold
 position from under 2 km behind. An object at rest, a spot report, a manual entry and a coarse position keep the short wait, because that step is a correction.
 [One cause of needless changes](bug-worse-source-takes-over.md) was fixed earlier.
 
+**What failed (MG3).** An independent test found that any version with new facts, such as an amendment, made a lone sensor's position count as a spot report. A position with a stated velocity now never does
+(`SeveralSensorsTest.trackWaitsForALaggingSourceAfterAnotherChange`).
+
 **Test.** `SeveralSensorsTest.laggingSourceTakesOverFromASilentOneOnceItHasCaughtUp` requires no step, and no longer wait than the distance needs. It replaces the expected failure, which required what is shown above to be impossible,
 and a test that required the step within 15 s.
 

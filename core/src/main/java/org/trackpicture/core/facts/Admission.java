@@ -189,6 +189,9 @@ final class Admission {
     if (request instanceof Request.Report report && report.quality().hasCachedLabel()) {
       stated = renewCachedLabel(stated, report.source(), heldFacts);
     }
+    if (request instanceof Request.ManualEntry) {
+      stated = SharedDecisions.shareEntries(stated, heldFacts);
+    }
     stated = IdReuse.removeLateClaims(stated, heldFacts);
     return new Admitted(
         isSuperseded(request, stated, heldFacts) ? stated.withPosition(null) : stated, isReturn);

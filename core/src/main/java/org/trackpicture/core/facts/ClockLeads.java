@@ -11,10 +11,10 @@ import org.trackpicture.core.track.Request;
 /**
  * Measures by how much each source has dated its reports after their arrival. A report that is
  * dated later than that after a drop cannot have been shown to the drop's operator. A source's
- * smallest delay also bounds how slow its clock is, and so when it has made a withdrawal. Only the
- * owner keeps this, in memory.
+ * smallest delay also bounds how slow its clock is, and so when it has made a withdrawal. An owner
+ * and an ingress each keep this, in memory.
  */
-final class ClockLeads {
+public final class ClockLeads {
   /** Covers the difference between the cluster times of the owner and of the operator's client. */
   private static final long TOLERANCE_MILLIS = 500;
 
@@ -37,11 +37,11 @@ final class ClockLeads {
 
   private long measuredSinceMillis = Long.MAX_VALUE;
 
-  ClockLeads(Precision precision) {
+  public ClockLeads(Precision precision) {
     this.precision = precision;
   }
 
-  void addRequest(Request request, long nowMillis) {
+  public void addRequest(Request request, long nowMillis) {
     measuredSinceMillis = Math.min(measuredSinceMillis, nowMillis);
     if (request instanceof Request.Report report) {
       if (!report.quality().isUndated()) {
@@ -92,6 +92,13 @@ final class ClockLeads {
 
   boolean knowsClock(Request.Withdrawal withdrawal) {
     return findDelay(withdrawal) != null;
+  }
+
+  /** Returns by how much the clock of {@code withdrawal} is measured to be slow, at most, or 0. */
+  public long getSlownessMillis(Request.Withdrawal withdrawal) {
+    return knowsClock(withdrawal)
+        ? Math.max(0, getMaxDecidedMillis(withdrawal) - withdrawal.getDecidedAtMillis())
+        : 0;
   }
 
   /** Returns the latest cluster time at which {@code withdrawal} can have been made. */

@@ -1,5 +1,6 @@
 package org.trackpicture.core.facts;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -135,28 +136,34 @@ public final class FormerMarkings {
   }
 
   /**
-   * Returns the replaced markings under which a value or the position of {@code track} was stated.
+   * Returns the replaced or dropped markings under which a value or the position of {@code track}
+   * was stated.
    */
   public static List<String> listApplying(TrackState track, Precision precision) {
     TrackFacts facts = track.attributes().facts().explicitFacts();
     List<SourceFacts> records = getRecords(facts);
-    if (records.isEmpty()) {
+    if (records.isEmpty() && facts.drops().isEmpty()) {
       return List.of();
     }
     SourceFacts source = facts.findSource(track.attributes().source());
+    long time = track.observation().time();
     long enteredAtMillis = track.attributes().lineage().enteredAtMillis();
-    return records.stream()
-        .filter(record -> record.getLastActiveMillis() > facts.getDroppedAtMillis(record.scope()))
-        .filter(
-            record ->
-                !removePeriod(facts, record).equals(facts)
-                    || (source != null
-                        && isRecordOf(record, source)
-                        && containsPosition(
-                            record, track.observation().time(), enteredAtMillis, precision)))
-        .map(FormerMarkings::getMarking)
-        .filter(marking -> !marking.isEmpty())
-        .toList();
+    Stream<String> replaced =
+        records.stream()
+            .filter(
+                record ->
+                    (facts.countsClaim(record.scope(), record.getLastActiveMillis())
+                            && !removePeriod(facts, record).equals(facts))
+                        || (source != null
+                            && isRecordOf(record, source)
+                            && containsPosition(record, time, enteredAtMillis, precision)))
+            .map(FormerMarkings::getMarking);
+    // An alert without a position revives a track at the one from before its drop.
+    Stream<String> dropped =
+        Stream.ofNullable(source)
+            .filter(held -> !facts.countsClaim(held.scope(), Math.max(enteredAtMillis, precision.toMillis(time))))
+            .flatMap(held -> Stream.ofNullable((String) held.findValue(Field.MARKING)));
+    return Stream.concat(replaced, dropped).filter(marking -> !marking.isEmpty()).toList();
   }
 
   private static boolean containsPosition(

@@ -173,6 +173,9 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
       // The decisions since the earlier merge still concern the alias.
       facts = SharedDecisions.copyToAliases(facts);
     }
+    if (merge.isActive()) {
+      facts = SharedDecisions.confineDrops(facts, merge.startedAtMillis());
+    }
     Position position = step.facts().position();
     Request.Report report =
         admission.findReport(new Request.Facts(held.id(), step.facts()), nowMillis);

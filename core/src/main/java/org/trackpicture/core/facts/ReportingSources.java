@@ -165,8 +165,12 @@ final class ReportingSources {
     SourceHistory reporting = histories.get(held.attributes().source());
     Observation next = report.observation();
     Displacement step = Kinematics.getDisplacement(precision, held.observation(), next);
+    boolean isSpotPosition =
+        !Kinematics.statesVelocity(held.observation(), precision)
+            && !hasMovedAlone(held)
+            && (reporting == null || reporting.intervalMillis == 0);
     if (held.attributes().lineage().enteredAtMillis() != 0
-        || !(hasMovedAlone(held) || (reporting != null && reporting.intervalMillis != 0))
+        || isSpotPosition
         || step.getLengthMetres() >= Kinematics.MAX_BIAS_METRES
         || isCorrection(held, report)) {
       return false;

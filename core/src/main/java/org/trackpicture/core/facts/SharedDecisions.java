@@ -1,5 +1,7 @@
 package org.trackpicture.core.facts;
 
+import org.trackpicture.core.track.Field;
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -54,6 +56,38 @@ final class SharedDecisions {
   }
 
   /**
+   * Returns the claims by which the later manual entry for one id replaces what an earlier one has
+   * stated for another, once {@code stated} has joined. A value takes its marking along.
+   */
+  static TrackFacts shareEntries(TrackFacts stated, TrackFacts heldFacts) {
+    List<SourceFacts> entries =
+        heldFacts.joinFacts(stated).sources().stream().filter(SourceFacts::isManual).toList();
+    TrackFacts shared = stated;
+    for (SourceFacts from : entries) {
+      for (SourceFacts to : entries) {
+        long sinceMillis =
+            MergeTree.getConnectedAtMillis(heldFacts, from.scope().trackId(), to.scope().trackId());
+        Predicate<Claim> replacesClaim =
+            claim -> {
+              Claim earlier = to.findClaim(claim.field());
+              return claim.field() != Field.EXERCISE
+                  && claim.statedAtMillis() >= sinceMillis
+                  && earlier != null
+                  && earlier.statedAtMillis() < claim.statedAtMillis();
+            };
+        if (from.claims().stream().anyMatch(replacesClaim)) {
+          List<Claim> copies =
+              from.claims().stream()
+                  .filter(replacesClaim.or(claim -> claim.field() == Field.MARKING))
+                  .toList();
+          shared = shared.joinFacts(TrackFacts.ofSource(to.source(), 0, copies));
+        }
+      }
+    }
+    return shared;
+  }
+
+  /**
    * Gives each alias its own copy of what was decided about the ids that it is merged into. Its
    * facts can then leave the track, or move with it into another.
    */
@@ -80,6 +114,25 @@ final class SharedDecisions {
   }
 
   /**
+   * Ends each operator's drop before a merge that has followed it. The drop can cover later times
+   * for a leading clock, and the view would then apply it to the new alias.
+   */
+  static TrackFacts confineDrops(TrackFacts facts, long mergedAtMillis) {
+    return facts.withDrops(
+        facts.drops().stream()
+            .map(
+                drop ->
+                    drop.isByOperator()
+                            && drop.scope().equals(Scope.OWN)
+                            && drop.origin().decidedAtMillis() < mergedAtMillis
+                            && drop.droppedAtMillis() >= mergedAtMillis
+                        ? new Drop(Scope.OWN, true, mergedAtMillis - 1, drop.origin())
+                            .withDeferred(drop.isDeferred())
+                        : drop)
+            .toList());
+  }
+
+  /**
    * The kinds that a legacy removal without a kind ends depend on the other events of its track.
    */
   private static boolean hasFixedEffect(Event event) {
@@ -101,7 +154,7 @@ final class SharedDecisions {
       if (drop.scope().equals(from)
           && drop.isByOperator()
           && facts.isInForce(drop)
-          && drop.droppedAtMillis() >= sinceMillis) {
+          && drop.origin().decidedAtMillis() >= sinceMillis) {
         copies = copies.joinDrop(drop.withDeferred(false).moveDrop(scope -> to));
       }
     }

@@ -38,6 +38,11 @@ public record SourceFacts(
         moveScope.apply(scope), moveName.apply(source), lastReportAtMillis, claims);
   }
 
+  /** Returns whether these are the manual entries for any id of the track. */
+  public boolean isManual() {
+    return Scope.getSourceName(source).equals(TrackFacts.MANUAL_ENTRY);
+  }
+
   public @Nullable Claim findClaim(Field field) {
     for (int index = 0; index < claims.size(); index++) {
       if (claims.get(index).field() == field) {

@@ -110,7 +110,7 @@ public record TrackFacts(
   /** Returns the time of the latest manual entry for any id of the track, or 0. */
   long getLastEntryMillis() {
     return sources.stream()
-        .filter(facts -> Scope.getSourceName(facts.source()).equals(MANUAL_ENTRY))
+        .filter(SourceFacts::isManual)
         .mapToLong(SourceFacts::lastReportAtMillis)
         .reduce(0, Math::max);
   }
@@ -137,6 +137,25 @@ public record TrackFacts(
       }
     }
     return timeMillis;
+  }
+
+  /**
+   * Returns whether nothing was stated since the drops. A tombstone keeps its last values, and so
+   * does a slow clock's alert that follows a drop.
+   */
+  boolean showsDroppedClaims() {
+    for (int index = 0; index < sources.size(); index++) {
+      SourceFacts source = sources.get(index);
+      if (source.getLastActiveMillis() > getDroppedAtMillis(source.scope())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether the view counts a claim of {@code scope} from {@code timeMillis}. */
+  public boolean countsClaim(Scope scope, long timeMillis) {
+    return timeMillis > getDroppedAtMillis(scope) || showsDroppedClaims();
   }
 
   public boolean isInForce(Drop drop) {

@@ -33,17 +33,17 @@ public record TrackView(
     AlertOrder alertOrder = facts.events().isEmpty() ? null : new AlertOrder(facts);
     List<Alert> alerts = alertOrder == null ? List.of() : alertOrder.computeAlerts();
     boolean isReported = false;
-    boolean isDescribed = false;
+    
     for (SourceFacts source : facts.sources()) {
       long droppedAtMillis = facts.getDroppedAtMillis(source.scope());
       isReported |= source.lastReportAtMillis() > droppedAtMillis;
-      isDescribed |= source.getLastActiveMillis() > droppedAtMillis;
+      
     }
     boolean isAlias = MergedFacts.findPrimaryId(facts) != null;
     boolean isLive = (isReported || !alerts.isEmpty()) && !isAlias;
-    // A tombstone keeps its last values, and so does a slow clock's alert that follows a drop.
+    
     ClaimSelector selector =
-        new ClaimSelector(facts, settings.getSupportTimeoutMillis(), !isDescribed);
+        new ClaimSelector(facts, settings.getSupportTimeoutMillis(), facts.showsDroppedClaims());
     Decisions decisions = selectAmendments(facts);
     return new TrackView(
         isLive,

@@ -100,7 +100,7 @@ record ExportRules(Federate federate, ClusterSettings settings) {
         statement.isLive()
             && ownFacts.sources().stream()
                 .allMatch(
-                    source -> Scope.getSourceName(source.source()).equals(TrackFacts.MANUAL_ENTRY));
+                    SourceFacts::isManual);
     Set<String> markings = selectMarkings(facts, ownView, dependsOnImports);
     if (markings == null) {
       return retraction;

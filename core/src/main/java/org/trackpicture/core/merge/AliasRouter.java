@@ -1,5 +1,6 @@
 package org.trackpicture.core.merge;
 
+import org.trackpicture.core.facts.ClockLeads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,6 +34,7 @@ public final class AliasRouter {
   private final Ingress ingress;
   private final PendingMerges pendingMerges;
   private final LateDecisions lateDecisions;
+private final ClockLeads clockLeads;
 
   public AliasRouter(
       Clock clock, ClusterSettings settings, ClusterView view, MergeIndex index, Ingress ingress) {
@@ -42,7 +44,8 @@ public final class AliasRouter {
     this.index = index;
     this.ingress = ingress;
     pendingMerges = new PendingMerges(settings, index);
-    lateDecisions = new LateDecisions(index);
+    clockLeads = new ClockLeads(settings.precision());
+ lateDecisions = new LateDecisions(index, clockLeads);
   }
 
   /** {@code nowMillis} is monotonic. */
@@ -65,6 +68,10 @@ public final class AliasRouter {
         onResults.accept(List.of(refusal));
         return;
       }
+    }
+    if (!requests.isEmpty()) {
+      // One report of each submission suffices to measure its sender's clock.
+      clockLeads.addRequest(requests.get(requests.size() - 1), view.getClusterTimeMillis());
     }
     Attempt first = new Attempt(clientId, clock.getMonotonicMillis() + timeoutMillis, 1);
     routeRequests(

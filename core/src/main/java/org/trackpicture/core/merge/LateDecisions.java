@@ -1,5 +1,6 @@
 package org.trackpicture.core.merge;
 
+import org.trackpicture.core.facts.ClockLeads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,10 +34,12 @@ final class LateDecisions {
       Consumer<List<Result>> onResults) {}
 
   private final MergeIndex index;
+private final ClockLeads clockLeads;
   private List<Pending> pendingBatches = new ArrayList<>();
 
-  LateDecisions(MergeIndex index) {
-    this.index = index;
+  LateDecisions(MergeIndex index, ClockLeads clockLeads) {
+ this.index = index;
+ this.clockLeads = clockLeads;
   }
 
   /** Calls {@code onResults} by the monotonic {@code deadlineMillis}. */
@@ -57,7 +60,11 @@ final class LateDecisions {
       long uncertaintyMillis =
           request instanceof Request.Dated dated ? dated.uncertaintyMillis() : 0;
       for (Request decision : listDecisions(AliasRouter.withFirstTime(request, result))) {
-        Late late = new Late(position, decision, uncertaintyMillis);
+        long slownessMillis =
+            decision instanceof Request.Withdrawal withdrawal
+                ? clockLeads.getSlownessMillis(withdrawal)
+                : 0;
+        Late late = new Late(position, decision, uncertaintyMillis + slownessMillis);
         if (findMerges(late).hasOtherIds()) {
           decisions.add(late);
         }

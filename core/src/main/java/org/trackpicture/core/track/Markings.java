@@ -58,7 +58,7 @@ public record Markings(List<String> markings, boolean isExercise) {
       Claim claim = source.findClaim(Field.MARKING);
       if (claim != null
           && Field.isKnown(claim.value())
-          && claim.statedAtMillis() > facts.getDroppedAtMillis(source.scope())) {
+          && facts.countsClaim(source.scope(), claim.statedAtMillis())) {
         stated = addMarking(stated, (String) claim.value());
       }
     }

@@ -1,5 +1,7 @@
 package org.trackpicture.core.merge;
 
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.facts.ClockLeads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -29,7 +31,7 @@ class LateDecisionsTest {
 
   private final Map<String, TrackState> tracks = new HashMap<>();
   private final LateDecisions decisions =
-      new LateDecisions(new MergeIndex(new ManualClock(), () -> 0, null, tracks::get));
+      new LateDecisions(new MergeIndex(new ManualClock(), () -> 0, null, tracks::get), new ClockLeads(Precision.STANDARD));
   private final List<Request> copies = new ArrayList<>();
   private final List<Result> results = new ArrayList<>();
 

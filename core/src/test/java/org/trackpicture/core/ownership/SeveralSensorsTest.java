@@ -135,6 +135,26 @@ class SeveralSensorsTest {
     assertThat(track.getAttributes().getStaleAfterMillis()).isEqualTo(60_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trackWaitsForALaggingSourceAfterAnotherChange(boolean isWithdrawn) {
+    SequencedTrack track = new SequencedTrack();
+    for (int seconds = 0; seconds <= 10; seconds++) {
+      reportMotion(track, "leading", seconds, 800, 10);
+    }
+    track.submitRequest(
+        isWithdrawn
+            ? track.createWithdrawal(10.5, "leading", false)
+            : track.createAmendment(10.5, "BANDIT"));
+
+    for (int seconds = 11; seconds < 80; seconds++) {
+      reportMotion(track, "lagging", seconds, 0, 10);
+    }
+
+    assertThat(track.getAttributes().source()).isEqualTo("leading");
+    assertThat(track.getAttributes().isWithdrawn()).isFalse();
+  }
+
   @Test
   void laggingSourceTakesOverOnceItsObjectHasStopped() {
     SequencedTrack track = new SequencedTrack();
@@ -151,7 +171,7 @@ class SeveralSensorsTest {
   @Test
   void sensorCorrectsASpotReportAheadOfItBeforeTheTrackIsStale() {
     SequencedTrack track = new SequencedTrack();
-    reportMotion(track, "observer", 0, 800, 10);
+    reportPosition(track, "observer", 0, 800, Double.NaN);
 
     for (int seconds = 1; seconds <= 31; seconds++) {
       reportMotion(track, "radar", seconds, 0, 10);

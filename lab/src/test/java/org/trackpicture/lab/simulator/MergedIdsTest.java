@@ -849,6 +849,78 @@ class MergedIdsTest {
     assertThat(getTrack(primaryId).observation()).isEqualTo(entered.observation());
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void laterManualEntryWinsWhicheverIdItNames(boolean namesAlias, boolean arrivesFirst) {
+    reportBoth(AIRCRAFT);
+    mergeTracks();
+    Request earlier = createEntry(namesAlias ? primaryId : aliasId, "ONE");
+    script.runForMillis(2_000);
+    Request later = createEntry(namesAlias ? aliasId : primaryId, "TWO");
+
+    (arrivesFirst ? List.of(later, earlier) : List.of(earlier, later)).forEach(this::submitRequest);
+
+    assertThat(getAttributes(primaryId).label()).isEqualTo("TWO");
+    assertThat(getAttributes(primaryId).view().conflicts()).isEmpty();
+    submitDecision(aliasId, "");
+    assertSeparated();
+    assertThat(List.of(primaryId, aliasId))
+        .map(id -> getAttributes(id).values())
+        .allMatch(values -> "TWO".equals(values.label()) && "TWO".equals(values.marking()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropThatCoversALeadingClockLeavesAnIdThatIsMergedSoonAfterwards(boolean dropsAlias) {
+    String droppedId = dropsAlias ? aliasId : primaryId;
+    String otherId = dropsAlias ? primaryId : aliasId;
+    Machine post = cluster.getMachine(0);
+    submitRequest(createReport(otherId, AIRCRAFT.withValue(Field.LABEL, "TARGET")));
+    submitAt(post, createSkewedReport(droppedId, 4_500));
+    submitAt(post, new Request.Drop(droppedId, 0, script.workload.createOrigin()));
+    submitAt(post, createSkewedReport(droppedId, 4_800));
+    script.runForMillis(1_000);
+
+    mergeTracks();
+
+    assertThat(getAttributes(primaryId).label()).isEqualTo("TARGET");
+    submitDecision(aliasId, "");
+    assertSeparated();
+    assertThat(getAttributes(otherId).label()).isEqualTo("TARGET");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6_000})
+  void cancellationReachesASeparatedAliasOnlyIfItIsLateAndNotItsClock(int slowMillis) {
+    Request.Report own = createSkewedReport(primaryId, -slowMillis);
+    submitAll(List.of(own, createReport(aliasId, AIRCRAFT)));
+    submitRequest(createReport(aliasId, EMERGENCY));
+    mergeTracks();
+    script.runForMillis(6_000);
+    submitDecision(aliasId, "");
+    Request cancellation =
+        Request.Withdrawal.createCancellation(
+            primaryId, own.source(), getTimeMillis() - 6_000, AlertKind.EMERGENCY);
+
+    submitRequest(new Receipt(Receipt.Channel.API, getTimeMillis()).stampRequest(cancellation));
+
+    assertThat(getAttributes(aliasId).isAlert()).isEqualTo(slowMillis > 0);
+  }
+
+  private Request.Report createSkewedReport(String trackId, long leadMillis) {
+    return createReport(trackId, AIRCRAFT)
+        .withTime(getTimeMillis() + leadMillis, cluster.settings.precision());
+  }
+
+  /** Its label is also its marking. */
+  private Request createEntry(String trackId, String label) {
+    Request.Report report =
+        createReport(trackId, AIRCRAFT.withValue(Field.LABEL, label).withValue(Field.MARKING, label))
+            .withQuality(Quality.NONE.withUnlimitedReach())
+            .moveTo(trackId, TrackFacts.MANUAL_ENTRY);
+    return new Request.ManualEntry(0, script.workload.createOrigin(), 0, report);
+  }
+
   private void useTrackNumbers() {
     primaryId = addId(TrackState.TRACK_NUMBER_PREFIX + "1:17");
     aliasId = addId(TrackState.TRACK_NUMBER_PREFIX + "2:17");
