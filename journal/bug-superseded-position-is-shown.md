@@ -25,7 +25,7 @@ Without that excuse, seeds 200354 and 200717 failed at `aacea700`.
 - **200354.** A late alert seemed to revive the tombstone, so it kept its position. `FactLimits` then ended it together with its later repetition, and it was `superseded`.
   `Admission` now judges the facts as the limits leave them. That also covers an alert which itself makes the tombstone.
 - **200717.** A report from before a drop was `superseded`. An alert revived the track, and a second copy of the report then moved it. A dropped report or an alert that
-  adds no fact now adds no position either.
+  adds no fact now adds no position to a revived track. Applying that to every track failed at seed 300075, where a report arrived for the first time.
 
 The tests are `AlertCopiesTest.alertThatHasEndedWithItsRepetitionAddsNoPosition` and `repetitionOfASupersededPositionLeavesTheRevivedTrack`. An alert, and a report
 from before a drop, cost one more view. Other reports cost nothing.

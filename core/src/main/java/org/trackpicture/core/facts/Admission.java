@@ -194,14 +194,14 @@ final class Admission {
     }
     stated = IdReuse.removeLateClaims(stated, heldFacts);
     return new Admitted(
-        isSuperseded(request, stated, heldFacts) ? stated.withPosition(null) : stated, isReturn);
+        isSuperseded(request, stated, held, heldFacts) ? stated.withPosition(null) : stated, isReturn);
   }
 
   /**
    * Returns whether {@code request} leaves its track dropped, or repeats an alert or a dropped
    * report. An alert can have revived the track since the first attempt was superseded.
    */
-  private boolean isSuperseded(Request request, TrackFacts stated, TrackFacts heldFacts) {
+  private boolean isSuperseded(Request request, TrackFacts stated, TrackState held, TrackFacts heldFacts) {
     Position position = stated.position();
     if (position == null || request instanceof Request.Facts) {
       return false;
@@ -214,7 +214,8 @@ final class Admission {
     // The limits remove an alert that has been repeated, or end it with its repetition.
     TrackFacts limited = FactLimits.limitFacts(facts, settings);
     boolean precedesDrop = precision.toMillis(position.observation().time()) <= droppedAtMillis;
-    return (precedesDrop ? limited : facts).equals(heldFacts)
+    return (held.attributes().revivedAtMillis() != 0
+&& (precedesDrop ? limited : facts).equals(heldFacts))
         || !TrackView.computeView(limited, settings).isLive();
   }
 
