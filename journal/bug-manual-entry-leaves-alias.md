@@ -12,6 +12,9 @@ only entered by hand also counted as idle, which ended its merge.
 **What failed (MG1).** Entries for two ids were then two sources, so the earlier one hid the later one. An independent test of this fix found that. A later entry's values now also replace those of
 the other ids' entries, with their marking, if the ids were one track by then (`SharedDecisions.shareEntries`).
 
+The same test found that an alias's entry counted as a local sensor, and so made a federate's exercise real (MG6). That is a rule of the view, so it changes only with the mark that an owner stores under
+cluster version 8 (`FederatedExerciseTest.manualEntryForAnAliasLeavesAnImportAnExercise`).
+
 **Test.** `MergedIdsTest.manualEntryStaysWithTheAliasThatItNames` and `laterManualEntryWinsWhicheverIdItNames`.
 
 **Cost.** It needs cluster version 8.

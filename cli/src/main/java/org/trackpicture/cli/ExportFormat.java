@@ -46,8 +46,8 @@ enum ExportFormat {
                   "merged_into",
                   "dropped_at",
                   "revived_at",
-"origin",
-"merge_uncertain"))
+                  "origin",
+                  "merge_uncertain"))
           .toList();
 
   String getStart() {

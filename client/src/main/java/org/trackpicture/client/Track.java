@@ -79,7 +79,7 @@ public record Track(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noFix,
     @Nullable String unsharedBy,
     @Nullable Long steppedBackAt,
-@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mergeUncertain) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mergeUncertain) {
   /** The values with which {@code source} contradicts the track. It agrees where one is null. */
   public record Conflict(
       String source,
@@ -203,7 +203,11 @@ public record Track(
         null,
         null,
         false,
-        List.of(), false, null, null, false);
+        List.of(),
+        false,
+        null,
+        null,
+        false);
   }
 
   public Track(

@@ -194,14 +194,16 @@ final class Admission {
     }
     stated = IdReuse.removeLateClaims(stated, heldFacts);
     return new Admitted(
-        isSuperseded(request, stated, held, heldFacts) ? stated.withPosition(null) : stated, isReturn);
+        isSuperseded(request, stated, held, heldFacts) ? stated.withPosition(null) : stated,
+        isReturn);
   }
 
   /**
    * Returns whether {@code request} leaves its track dropped, or repeats an alert or a dropped
    * report. An alert can have revived the track since the first attempt was superseded.
    */
-  private boolean isSuperseded(Request request, TrackFacts stated, TrackState held, TrackFacts heldFacts) {
+  private boolean isSuperseded(
+      Request request, TrackFacts stated, TrackState held, TrackFacts heldFacts) {
     Position position = stated.position();
     if (position == null || request instanceof Request.Facts) {
       return false;
@@ -215,7 +217,7 @@ final class Admission {
     TrackFacts limited = FactLimits.limitFacts(facts, settings);
     boolean precedesDrop = precision.toMillis(position.observation().time()) <= droppedAtMillis;
     return (held.attributes().revivedAtMillis() != 0
-&& (precedesDrop ? limited : facts).equals(heldFacts))
+            && (precedesDrop ? limited : facts).equals(heldFacts))
         || !TrackView.computeView(limited, settings).isLive();
   }
 

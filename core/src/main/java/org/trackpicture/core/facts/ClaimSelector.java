@@ -90,7 +90,7 @@ final class ClaimSelector {
     long minReportMillis = federate.getSupportMillis() - supportTimeoutMillis;
     return facts.sources().stream()
         .filter(source -> !source.scope().isFederated())
-        .filter(source -> !source.source().equals(TrackFacts.MANUAL_ENTRY))
+        .filter(source -> !FederatedFacts.isManualEntry(source, facts))
         .filter(source -> source.lastReportAtMillis() > facts.getDroppedAtMillis(source.scope()))
         .anyMatch(source -> source.lastReportAtMillis() >= minReportMillis || hasAlert(source));
   }

@@ -18,7 +18,8 @@ import org.trackpicture.core.track.Origin;
 public final class FederatedFacts {
   /**
    * An empty entry, in a scope that no federate can have. An owner stores it from cluster version 8
-   * on. Without it, a local clearing outranks even later amendments, as in release 0.4.0.
+   * on. Without it, a local clearing outranks even later amendments, and an alias's manual entry
+   * counts as a sensor's report, as in release 0.4.0.
    */
   private static final Amendments ORDER_MARK = new Amendments(new Scope(":", ""), Decisions.NONE);
 
@@ -168,13 +169,25 @@ public final class FederatedFacts {
     return latest.removeClearings();
   }
 
-  /** Adds {@link #ORDER_MARK} if that changes the view of {@code facts}. */
+  /** Returns whether {@code source} is no evidence against a federate's exercise. */
+  static boolean isManualEntry(SourceFacts source, TrackFacts facts) {
+    return source.isManual()
+        && (source.scope().trackId().isEmpty() || facts.amendments().contains(ORDER_MARK));
+  }
+
+  /** Adds {@link #ORDER_MARK} if that can change the view of {@code facts}. */
   static TrackFacts addOrderMark(TrackFacts facts) {
-    if (facts.amendments().size() < 2) {
+    boolean hasAliasEntry =
+        !facts.merges().isEmpty()
+            && hasFederate(facts)
+            && facts.sources().stream()
+                .anyMatch(source -> source.isManual() && !isManualEntry(source, facts));
+    if (facts.amendments().size() < 2 && !hasAliasEntry) {
       return facts;
     }
     TrackFacts marked = facts.joinFacts(TrackFacts.NONE.withAmendments(List.of(ORDER_MARK)));
-    return TrackView.selectAmendments(marked).equals(TrackView.selectAmendments(facts))
+    return !hasAliasEntry
+            && TrackView.selectAmendments(marked).equals(TrackView.selectAmendments(facts))
         ? facts
         : marked;
   }

@@ -1,10 +1,10 @@
 package org.trackpicture.core.facts;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
@@ -161,7 +161,10 @@ public final class FormerMarkings {
     // An alert without a position revives a track at the one from before its drop.
     Stream<String> dropped =
         Stream.ofNullable(source)
-            .filter(held -> !facts.countsClaim(held.scope(), Math.max(enteredAtMillis, precision.toMillis(time))))
+            .filter(
+                held ->
+                    !facts.countsClaim(
+                        held.scope(), Math.max(enteredAtMillis, precision.toMillis(time))))
             .flatMap(held -> Stream.ofNullable((String) held.findValue(Field.MARKING)));
     return Stream.concat(replaced, dropped).filter(marking -> !marking.isEmpty()).toList();
   }

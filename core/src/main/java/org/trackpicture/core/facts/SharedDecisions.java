@@ -1,11 +1,11 @@
 package org.trackpicture.core.facts;
 
-import org.trackpicture.core.track.Field;
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Request;
 

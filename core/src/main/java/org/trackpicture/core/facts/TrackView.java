@@ -33,15 +33,14 @@ public record TrackView(
     AlertOrder alertOrder = facts.events().isEmpty() ? null : new AlertOrder(facts);
     List<Alert> alerts = alertOrder == null ? List.of() : alertOrder.computeAlerts();
     boolean isReported = false;
-    
+
     for (SourceFacts source : facts.sources()) {
       long droppedAtMillis = facts.getDroppedAtMillis(source.scope());
       isReported |= source.lastReportAtMillis() > droppedAtMillis;
-      
     }
     boolean isAlias = MergedFacts.findPrimaryId(facts) != null;
     boolean isLive = (isReported || !alerts.isEmpty()) && !isAlias;
-    
+
     ClaimSelector selector =
         new ClaimSelector(facts, settings.getSupportTimeoutMillis(), facts.showsDroppedClaims());
     Decisions decisions = selectAmendments(facts);

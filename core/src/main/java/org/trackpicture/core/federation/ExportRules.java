@@ -97,10 +97,7 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     }
     // An operator places what the picture shows, so an import's marks apply to that entry too.
     boolean dependsOnImports =
-        statement.isLive()
-            && ownFacts.sources().stream()
-                .allMatch(
-                    SourceFacts::isManual);
+        statement.isLive() && ownFacts.sources().stream().allMatch(SourceFacts::isManual);
     Set<String> markings = selectMarkings(facts, ownView, dependsOnImports);
     if (markings == null) {
       return retraction;

@@ -1,12 +1,12 @@
 package org.trackpicture.core.merge;
 
-import org.trackpicture.core.facts.ClockLeads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.facts.ClockLeads;
 import org.trackpicture.core.facts.LegacyRules;
 import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.TrackFacts;
@@ -34,7 +34,7 @@ public final class AliasRouter {
   private final Ingress ingress;
   private final PendingMerges pendingMerges;
   private final LateDecisions lateDecisions;
-private final ClockLeads clockLeads;
+  private final ClockLeads clockLeads;
 
   public AliasRouter(
       Clock clock, ClusterSettings settings, ClusterView view, MergeIndex index, Ingress ingress) {
@@ -45,7 +45,7 @@ private final ClockLeads clockLeads;
     this.ingress = ingress;
     pendingMerges = new PendingMerges(settings, index);
     clockLeads = new ClockLeads(settings.precision());
- lateDecisions = new LateDecisions(index, clockLeads);
+    lateDecisions = new LateDecisions(index, clockLeads);
   }
 
   /** {@code nowMillis} is monotonic. */

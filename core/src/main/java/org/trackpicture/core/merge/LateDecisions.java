@@ -1,9 +1,9 @@
 package org.trackpicture.core.merge;
 
-import org.trackpicture.core.facts.ClockLeads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.trackpicture.core.facts.ClockLeads;
 import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.Scope;
@@ -34,12 +34,12 @@ final class LateDecisions {
       Consumer<List<Result>> onResults) {}
 
   private final MergeIndex index;
-private final ClockLeads clockLeads;
+  private final ClockLeads clockLeads;
   private List<Pending> pendingBatches = new ArrayList<>();
 
   LateDecisions(MergeIndex index, ClockLeads clockLeads) {
- this.index = index;
- this.clockLeads = clockLeads;
+    this.index = index;
+    this.clockLeads = clockLeads;
   }
 
   /** Calls {@code onResults} by the monotonic {@code deadlineMillis}. */

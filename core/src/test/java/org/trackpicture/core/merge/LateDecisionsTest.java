@@ -1,7 +1,5 @@
 package org.trackpicture.core.merge;
 
-import org.trackpicture.core.track.Precision;
-import org.trackpicture.core.facts.ClockLeads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.facts.ClockLeads;
 import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.MergeState.Phase;
 import org.trackpicture.core.facts.StoredFacts;
@@ -17,6 +16,7 @@ import org.trackpicture.core.host.ManualClock;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -31,7 +31,9 @@ class LateDecisionsTest {
 
   private final Map<String, TrackState> tracks = new HashMap<>();
   private final LateDecisions decisions =
-      new LateDecisions(new MergeIndex(new ManualClock(), () -> 0, null, tracks::get), new ClockLeads(Precision.STANDARD));
+      new LateDecisions(
+          new MergeIndex(new ManualClock(), () -> 0, null, tracks::get),
+          new ClockLeads(Precision.STANDARD));
   private final List<Request> copies = new ArrayList<>();
   private final List<Result> results = new ArrayList<>();
 

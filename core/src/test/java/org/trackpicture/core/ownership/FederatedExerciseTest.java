@@ -3,9 +3,14 @@ package org.trackpicture.core.ownership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.facts.MergeState;
+import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
 
 /** A federate simulates an id that a local sensor reports as real. */
 class FederatedExerciseTest extends SequencedTrack {
@@ -23,6 +28,24 @@ class FederatedExerciseTest extends SequencedTrack {
     setClusterTime(700);
     submitRequest(createReport(700, "federate:north", simulated, Quality.NONE));
     assertThat(getAttributes().isExercise()).as("after the sensor's silence").isFalse();
+  }
+
+  @Test
+  void manualEntryForAnAliasLeavesAnImportAnExercise() {
+    String aliasId = ID + "z";
+    Description simulated = Description.NONE.withValue(Field.EXERCISE, true);
+    submitRequest(createReport(1, "federate:north", simulated, Quality.NONE));
+    MergeState merge =
+        new MergeState(
+            aliasId, "", toMillis(2), MergeState.Phase.MERGED, createOrigin(2), false, null);
+    submitRequest(new Request.MergeStep(ID, merge, TrackFacts.NONE));
+    submitRequest(
+        createReport(3, Scope.qualifySource("federate:north", aliasId), simulated, Quality.NONE));
+
+    assertThat(submitRequest(createEntry(4).withAliasId(aliasId))).isInstanceOf(Result.Saved.class);
+
+    assertThat(getAttributes().getMergedIds()).containsExactly(aliasId);
+    assertThat(getAttributes().isExercise()).isTrue();
   }
 
   @Test

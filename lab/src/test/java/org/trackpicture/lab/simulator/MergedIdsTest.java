@@ -915,7 +915,8 @@ class MergedIdsTest {
   /** Its label is also its marking. */
   private Request createEntry(String trackId, String label) {
     Request.Report report =
-        createReport(trackId, AIRCRAFT.withValue(Field.LABEL, label).withValue(Field.MARKING, label))
+        createReport(
+                trackId, AIRCRAFT.withValue(Field.LABEL, label).withValue(Field.MARKING, label))
             .withQuality(Quality.NONE.withUnlimitedReach())
             .moveTo(trackId, TrackFacts.MANUAL_ENTRY);
     return new Request.ManualEntry(0, script.workload.createOrigin(), 0, report);

@@ -1,11 +1,11 @@
 package org.trackpicture.server.api;
 
-import org.trackpicture.core.facts.MergeChecks;
 import static org.trackpicture.server.fanout.OutputBuffer.encodeText;
 
 import java.util.List;
 import java.util.Objects;
 import org.trackpicture.core.facts.FederatedFacts;
+import org.trackpicture.core.facts.MergeChecks;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Alert;

@@ -1,6 +1,5 @@
 package org.trackpicture.server.feed;
 
-import org.trackpicture.core.facts.MergeChecks;
 import static org.trackpicture.server.report.CotXml.appendAttribute;
 import static org.trackpicture.server.report.CotXml.appendOptionalNumber;
 import static org.trackpicture.server.report.CotXml.appendRequiredNumber;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.MergeChecks;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;

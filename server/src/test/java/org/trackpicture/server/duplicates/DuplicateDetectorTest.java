@@ -1,9 +1,5 @@
 package org.trackpicture.server.duplicates;
 
-import org.trackpicture.core.facts.MergeChecks;
-import org.trackpicture.core.facts.MergedFacts;
-import org.trackpicture.core.facts.MergeState;
-import org.trackpicture.core.track.Origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -15,6 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.MergeChecks;
+import org.trackpicture.core.facts.MergeState;
+import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.ownership.ShardLog;
 import org.trackpicture.core.track.Accuracy;
@@ -23,13 +22,13 @@ import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.ObservationHistory;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.server.duplicates.DuplicateDetector.Duplicate;
-import org.trackpicture.testing.ExpectedFailure;
 
 /**
  * Two radars report in turn. The east one shows everything 300 m further east than the west one.

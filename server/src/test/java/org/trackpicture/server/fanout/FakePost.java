@@ -1,6 +1,5 @@
 package org.trackpicture.server.fanout;
 
-import org.trackpicture.core.facts.MergeState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -23,6 +22,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.core.facts.MergeState;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.facts.TrackVersions;

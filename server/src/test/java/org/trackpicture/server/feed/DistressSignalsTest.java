@@ -1,6 +1,5 @@
 package org.trackpicture.server.feed;
 
-import org.trackpicture.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -13,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.server.report.Distress;
 import org.trackpicture.server.report.SensorReport;
+import org.trackpicture.testing.ExpectedFailure;
 
 class DistressSignalsTest {
   private static final int BEACON = 970_010_001;
