@@ -19,6 +19,7 @@ import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.ownership.PartnerMonitor.Verdict;
+import org.trackpicture.core.placement.PlacementPolicy;
 
 /**
  * Decides which grant this post proposes after the present one. Any member can propose a grant of
@@ -433,10 +434,38 @@ final class Reconfiguration {
           .filter(postId -> !membership.hasLinkJustFallen(postId))
           .forEach(undesiredIds::add);
     }
+    if (membership.isRadio(local.postId()) && !partners.isEmpty()) {
+      undesiredIds.addAll(findDistantIds(undesiredIds));
+    }
     List<Integer> postIds = placement.selectStandbys(grant.shard(), undesiredIds);
     return postIds.isEmpty() && !undesiredIds.equals(excludedIds)
         ? placement.selectStandbys(grant.shard(), excludedIds)
         : postIds;
+  }
+
+  /**
+   * Returns the fast posts that are more distant than the nearest possible candidate. A radio's
+   * candidate also runs the vote, so its delay counts ten times, and outweighs its load.
+   */
+  private List<Integer> findDistantIds(Set<Integer> excludedIds) {
+    List<Integer> fastIds =
+        membership.getPeerIds().stream()
+            .filter(postId -> !membership.isRadio(postId) && !excludedIds.contains(postId))
+            .filter(postId -> !grant.getMemberIds().contains(postId))
+            .toList();
+    int minDelayMillis =
+        fastIds.stream()
+            .filter(membership::isEligible)
+            .mapToInt(membership::getLinkDelayMillis)
+            .filter(delayMillis -> delayMillis >= 0)
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    return fastIds.stream()
+        .filter(
+            postId ->
+                membership.getLinkDelayMillis(postId) - PlacementPolicy.DELAY_CLASS_MILLIS
+                    >= minDelayMillis)
+        .toList();
   }
 
   private void dropFailedCandidates() {

@@ -61,6 +61,27 @@ class RadioSecondStandbyTest {
     assertThat(submissions).map(script::awaitResult).hasOnlyElementsOfType(Result.Saved.class);
   }
 
+  @Test
+  void radioThatLosesBothStandbysChoosesANearPostBeyondItsShare() {
+    List<LinkClass> links = createLinks(LinkClass.LONG_SATELLITE, 7, 0);
+    links.addAll(createLinks(new LinkClass("line of sight", 8_000, 30, 0.005), 3, 1));
+    LoadedCluster loaded = LoadedClusters.startCluster(links, 500, 1);
+    loaded.runForMillis(25_000);
+    Grant grant =
+        loaded.getGrants().stream()
+            .filter(candidate -> candidate.owner().postId() == 10)
+            .findFirst()
+            .orElseThrow();
+    grant.standbys().forEach(lost -> loaded.cluster.getMachine(lost.postId()).crashProcess());
+
+    long stallMillis =
+        StallMeter.measureMaxStallMillis(
+            loaded.cluster, loaded.cluster.getMachine(10), 6_000, shard -> shard == grant.shard());
+
+    assertThat(stallMillis).isLessThanOrEqualTo(TimeBase.TAKEOVER_BOUND_MILLIS);
+    assertThat(loaded.cluster.getGrant(grant.shard()).standby().postId()).isBetween(7, 9);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"2", "12", "02"})
   void shardContinuesInTimeAfterTheLossOfMembers(String memberIndexes) {
