@@ -45,5 +45,24 @@ the later ones. The host withheld 24% of the processor time in the release's fir
 | Its downlink is busy, % | 89, 90, 91 | 90, 90, 90 | |
 
 **The worst radio has not gained, and its watched tracks were later in all three runs.** The simulations of 10 posts that guided the changes gave 2.4 to 4.1 s, and one of 24 posts 6.0 s, so they omit the case that sets the figure.
-The longest delay was 27 to 34 s in every run, which is the time of a new stream after the loss of a relay and both backups. That is a guess: these runs' logs were not kept, and the kind of the two violations was not recorded.
-A trace of these seeds on real processes is the next step.
+The longest delay was 27 to 34 s in every run, which is the time of a new stream. These runs' logs were not kept, and the kind of the two violations was not recorded.
+
+## `double-loss`, traced
+
+The same seeds on the same kind of machine, with a trace of every change of relay, backup and mirror. The posts that a seed kills depend on the roles, so they differ between builds. The simulator at full size, with seed 56101,
+had a p99 of 4.0 s and no new stream. It did show a transfer that took over 70 s.
+
+| Seeds 56101, 56102, 56103 | `e5f7b870` | [A former relay keeps a mirror](bug-radio-loses-every-mirror.md) | Also a distant second backup, faster transfers and a near candidate |
+| --- | --- | --- | --- |
+| New streams after a fault | 1, 1, 1 | At least 6, 0, 1 | 0, 0, 0 |
+| The worst radio's saved-to-shown p99, s | 16.4, 16.9, 23.6 | 22.3, 3.5, 15.8 | **4.5, 6.5, 5.3** |
+| Its maximum | 23.6, 26.0, 32.0 | 38.5, 5.7, 21.4 | 7.1, 11.5, 9.6 |
+| Watched tracks, p99 | 5.2, 4.7, 6.2 | 6.8, 1.8, 5.4 | **2.5, 2.1, 2.5** |
+| Submit to shown at the worst fast post, p99 | 2.2, 2.0, 2.3 | 2.3, 1.9, 2.3 | 2.2, 2.1, 2.3 |
+| Longest stall since a loss | 4.9, 3.5, 3.4 | **5.4**, 3.5, 4.7 | 3.8, 3.3, 4.9 |
+| Violations | 0, 0, 0 | **2**, 0, 0 | 0, 0, 0 |
+
+The release was not run beside these. The two violations were [stalls of radios' shards](bug-radio-chooses-distant-candidate.md). The earlier 7.3 s did not recur, so it is not known to have had that cause.
+
+**The targets of 4 and 2 s are still missed.** The duration of 150 s doubles the faults' share of the p99. In the last column, the worst radio had just fallen back to its geostationary backup, and had changes over 4 s old for 3 to 10 s
+of the run. [That case](time-relay.md#what-stands-in-the-way) lacks the spare capacity to drain two gaps.

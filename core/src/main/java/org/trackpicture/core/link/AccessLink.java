@@ -50,7 +50,8 @@ final class AccessLink {
   /** Background transfers and the repairs of logs fill the uplink up to this fraction. */
   private static final double SUSTAINED_LIMIT_FRACTION = 0.8;
 
-  private static final double MIN_BACKGROUND_FRACTION = 0.02;
+  /** A near post's uplink is often at that limit, and a mirror then takes about 40 s. */
+  private static final double MIN_BACKGROUND_FRACTION = 0.15;
 
   final int index;
   final int configuredKbps;

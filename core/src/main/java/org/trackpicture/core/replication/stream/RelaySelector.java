@@ -167,7 +167,7 @@ public final class RelaySelector {
     }
 
     List<Integer> ranking = view.getRelayRanking();
-    if (wasRelaySecondBackup && isNearerThanRelay(backupIds[0])) {
+    if (wasRelaySecondBackup && isNearer(backupIds[0], relayId)) {
       // The ranking is unsettled for long after a fault, and each change would restart the mirror.
       isLeavingRelay = hasMirror.test(backupIds[0]);
     } else if (ranking.indexOf(relayId) > 0 && view.isEligible(ranking.get(0))) {
@@ -176,10 +176,11 @@ public final class RelaySelector {
     }
   }
 
-  private boolean isNearerThanRelay(int postId) {
+  private boolean isNearer(int postId, int otherId) {
     return postId != NONE
+        && otherId != NONE
         && isAvailable(postId)
-        && view.getLinkDelayMillis(relayId) - view.getLinkDelayMillis(postId)
+        && view.getLinkDelayMillis(otherId) - view.getLinkDelayMillis(postId)
             >= PlacementPolicy.DELAY_CLASS_MILLIS;
   }
 
@@ -242,14 +243,25 @@ public final class RelaySelector {
   private void updateBackup(int index, long nowMillis) {
     if (relayId == NONE
         || links.isOverdue(relayId)
-        || (backupIds[index] != NONE
-            && (isAvailable(backupIds[index]) || !view.hasQuorumContact()))) {
+        || (backupIds[index] != NONE && (isSuitableBackup(index) || !view.hasQuorumContact()))) {
       backupDueMillis[index] = nowMillis + REPLACEMENT_DELAY_MILLIS;
     } else if (isColdStart()) {
       backupDueMillis[index] = nowMillis + RANKING_SETTLING_MILLIS;
     } else if (nowMillis >= backupDueMillis[index]) {
       setBackup(index, selectBackup(index));
     }
+  }
+
+  /**
+   * The ranking of a cold start can make a near post the second backup. That post shares groups
+   * with the relay, and has no room to send its mirror, so it stays only as the last mirror.
+   */
+  private boolean isSuitableBackup(int index) {
+    int backupId = backupIds[index];
+    return isAvailable(backupId)
+        && (index == 0
+            || (hasMirror.test(backupId) && !hasMirror.test(backupIds[0]))
+            || !isNearer(backupId, selectBackup(index)));
   }
 
   /** The second backup comes from the ranking's end, if the fast posts can carry its mirror. */

@@ -207,6 +207,17 @@ class MirrorTest {
   }
 
   @Test
+  void distantPostReplacesANearSecondBackup() {
+    cluster.getPost(0).linkDelayMillis = 300;
+    cluster.runFor(10_000);
+    relay.isRunning = false;
+    backup.isRunning = false;
+    secondBackup.isRunning = false;
+
+    assertResumedWithoutSeeding(1);
+  }
+
+  @Test
   void replacedBackupCancelsItsTransfer() {
     secondBackup.links.isBackgroundBlocked = true;
     backup.isRunning = false;
