@@ -1,4 +1,4 @@
-# A console that moved showed a SECRET position unmarked, and a real emergency as an exercise (CN6, CN19)
+# A console that moved showed a SECRET position unmarked, and a real emergency as an exercise (CN6, CN19, OU4)
 
 **Found by** an independent test of the clients and connectors.
 
@@ -10,6 +10,10 @@ another source had first called simulated was an exercise in every output. Only 
 **Fix.** The symbol has the markings of both, and is no exercise if either has a real alert. `Markings` applies one rule to both orders: a track with alerts is an
 exercise only if each alert's source says so.
 
-**Tests.** "a retained contact keeps its marking" in `local-layer.test.ts`, and `TrackFieldsApiTest.alertOfAnExerciseTrackIsRealIfItsSourceIs`.
+The first version of that rule read only the conflicts and the shown alerts. An independent test of it found that a source without the field, such as a
+transponder's feed, has no conflict, and that a simulated alert can hide a real one of its kind (OU4). The rule now reads the claims behind every live alert.
+An operator's entry without the field keeps its track's value. One source that raises an alert and then calls itself simulated is believed.
 
-**Cost.** While the real alert lasts, only `claims` says that another source calls the track simulated.
+**Tests.** "a retained contact keeps its marking" in `local-layer.test.ts`, and `TrackFieldsApiTest.alertOf*`.
+
+**Cost.** An exercise's device that does not mark its alert raises a real one. While a real alert lasts, only `claims` says that another source calls the track simulated.

@@ -2,6 +2,7 @@ package org.trackpicture.cli.feed;
 
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +30,17 @@ final class ExportedVersions {
     private Description description = Description.NONE;
     private boolean isWithdrawn;
 
+    /** The last version, if its label is withheld: no report could end it after a revert. */
+    private @Nullable SensorReport labelledReport;
+
     private long takeNextMillis() {
       lastRequestMillis = Math.max(lastRequestMillis + 1, observedAtMillis);
       return lastRequestMillis;
     }
   }
+
+  private static final List<Field> RETRACTABLE_FIELDS =
+      List.of(Field.EXERCISE, Field.MARKING, Field.TEAM, Field.ROLE);
 
   private final FeedSink sink;
   private final Map<String, Copy> copiesById = new HashMap<>();
@@ -44,24 +51,29 @@ final class ExportedVersions {
 
   void addVersion(SensorReport report, ExportedValues values) {
     Copy copy = copiesById.computeIfAbsent(report.trackId(), id -> new Copy());
-    boolean hasEndedValue = hasEndedValue(copy.description, report.description());
+    Description stated = retractEndedValues(copy.description, report.description());
     copy.description = report.description();
+    copy.labelledReport = null;
     if (values.isDropped()) {
       endTrack(report.trackId(), copy, copiesById.get(values.getText("merged_into")));
       return;
     }
     // Only the reuse of an id gives a live track another time of its last drop.
     boolean startsTrack =
-        copy.droppedAt != null
-            && (hasEndedValue || !copy.droppedAt.equals(values.getText("dropped_at")));
+        copy.droppedAt != null && !copy.droppedAt.equals(values.getText("dropped_at"));
     copy.droppedAt = values.getText("dropped_at");
     Map<AlertKind, String> alertTypes = findAlertTypes(report, values);
     cancelAlerts(report.trackId(), copy, startsTrack ? Map.of() : alertTypes);
-    submitPosition(report, copy, startsTrack);
+    if (values.hasOnlyAmendedLabel() && !values.isWithdrawn()) {
+      copy.labelledReport = report;
+      stated = stated.withValue(Field.LABEL, null);
+    }
+    SensorReport restated = report.withDescription(stated);
+    submitPosition(restated, copy, startsTrack);
     alertTypes.forEach(
         (kind, cotType) -> {
-          if (copy.alertTypesByKind.put(kind, cotType) == null) {
-            submitAlert(report, cotType, copy.takeNextMillis());
+          if (!cotType.equals(copy.alertTypesByKind.put(kind, cotType))) {
+            submitAlert(restated, cotType, copy.takeNextMillis());
           }
         });
     if (values.isWithdrawn() && !copy.isWithdrawn) {
@@ -70,11 +82,24 @@ final class ExportedVersions {
     copy.isWithdrawn = values.isWithdrawn();
   }
 
-  /** A report that omits a value keeps it, and only a new track ends a label. */
-  private static boolean hasEndedValue(Description previous, Description next) {
-    return Field.ALL.stream()
-        .filter(field -> field != Field.COT_TYPE)
-        .anyMatch(field -> previous.getValue(field) != null && next.getValue(field) == null);
+  /** Call it after the last version. */
+  void submitAmendedLabels() {
+    for (Copy copy : copiesById.values()) {
+      if (copy.labelledReport != null) {
+        submitPosition(copy.labelledReport, copy, false);
+      }
+    }
+  }
+
+  /** A report that omits a value keeps it, so each that has ended is retracted. */
+  private static Description retractEndedValues(Description previous, Description next) {
+    Description stated = next;
+    for (Field field : RETRACTABLE_FIELDS) {
+      if (previous.getValue(field) != null && next.getValue(field) == null) {
+        stated = stated.withValue(field, field == Field.EXERCISE ? (Object) false : "");
+      }
+    }
+    return stated;
   }
 
   /** An export of 0.4.0 has only the most severe alert, in {@code cot_type}. */

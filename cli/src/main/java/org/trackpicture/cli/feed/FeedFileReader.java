@@ -103,6 +103,8 @@ public record FeedFileReader(
     }
     if (versions == null) {
       sink.onIgnoredNames(reader.getIgnoredNames());
+    } else {
+      versions.submitAmendedLabels();
     }
   }
 

@@ -1,5 +1,6 @@
 package org.trackpicture.cli.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,7 +9,11 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.track.AlertKind;
@@ -58,6 +63,43 @@ class FeedFileReaderTest {
     public void onEvent(String event) {
       throw new AssertionError("the reader produced " + event);
     }
+  }
+
+  @Test
+  void exportEndsItsValuesWithoutStartingANewTrack() throws IOException {
+    String lines =
+        Stream.of(
+                "'exercise':true,'label':'REVERTED','amended':['label']",
+                "'cot_type':'b-a-o-tbl'",
+                "'cot_type':'b-a-o-opn','label':'KEPT','amended':['label']")
+            .map(
+                "{'track_id':'a','observed_at':1800000000000,'lat':54,'lon':18,'shown_at':1,%s}\n"
+                    ::formatted)
+            .collect(Collectors.joining())
+            .replace('\'', '"');
+    List<SensorReport> reports = new ArrayList<>();
+
+    new FeedFileReader(null, UTF_8, TimeParser.DEFAULT, ColumnMapping.NONE)
+        .readInput(
+            new ByteArrayInputStream(lines.getBytes(UTF_8)),
+            new UnusedSink() {
+              @Override
+              public void onReport(SensorReport report, boolean isDated) {
+                reports.add(report);
+              }
+            });
+
+    assertThat(reports).noneMatch(report -> report.quality().startsTrack());
+    assertThat(reports)
+        .map(SensorReport::description)
+        .map(values -> values.exercise() + " " + values.cotType() + " " + values.label())
+        .containsExactly(
+            "true null null",
+            "false null null",
+            "false b-a-o-tbl null",
+            "null null null",
+            "null b-a-o-opn null",
+            "null null KEPT");
   }
 
   @ParameterizedTest

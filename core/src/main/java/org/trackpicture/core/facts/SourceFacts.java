@@ -52,13 +52,13 @@ public record SourceFacts(
     return null;
   }
 
-  @Nullable Object findValue(Field field) {
+  public @Nullable Object findValue(Field field) {
     Claim claim = findClaim(field);
     return claim == null ? null : claim.value();
   }
 
   /** Returns the time of its latest report, name or alert. */
-  long getLastActiveMillis() {
+  public long getLastActiveMillis() {
     long timeMillis = lastReportAtMillis;
     for (int index = 0; index < claims.size(); index++) {
       timeMillis = Math.max(timeMillis, claims.get(index).statedAtMillis());

@@ -12,8 +12,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.Claim;
 import org.trackpicture.core.facts.FormerMarkings;
+import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.facts.TrackView;
 
 /**
  * What every output of a track carries. A track combines several sources' values, so the senior
@@ -62,8 +64,13 @@ public record Markings(List<String> markings, boolean isExercise) {
         stated = addMarking(stated, (String) claim.value());
       }
     }
-    boolean isExercise =
-        conflicts.isEmpty() ? attributes.isExercise() : isExerciseDespiteConflicts(attributes);
+    SourceFacts endedMover = findEndedMover(attributes);
+    if (endedMover != null
+        && endedMover.findValue(Field.MARKING) instanceof String marking
+        && !marking.isEmpty()) {
+      stated = addMarking(stated, marking);
+    }
+    boolean isExercise = isExercise(attributes, endedMover);
     return stated.isEmpty() && !isExercise ? NONE : new Markings(sortMarkings(stated), isExercise);
   }
 
@@ -92,7 +99,7 @@ public record Markings(List<String> markings, boolean isExercise) {
 
   /** An output that has been read back states the joined text as one marking. */
   private static List<String> sortMarkings(Set<String> stated) {
-    return stated.size() <= 1
+    return stated.isEmpty() || (stated.size() == 1 && !stated.iterator().next().contains(SEPARATOR))
         ? List.copyOf(stated)
         : stated.stream()
             .flatMap(Markings::splitMarking)
@@ -117,18 +124,46 @@ public record Markings(List<String> markings, boolean isExercise) {
   }
 
   /** A simulated position is marked as such, but never disguises a real source's alert. */
-  private static boolean isExerciseDespiteConflicts(Attributes attributes) {
-    // These sources state the opposite of the track's own value.
-    List<String> opposingSources =
-        attributes.view().conflicts().stream()
-            .filter(
-                conflict ->
-                    Objects.equals(conflict.description().exercise(), !attributes.isExercise()))
-            .map(Conflict::source)
+  private static boolean isExercise(Attributes attributes, @Nullable SourceFacts endedMover) {
+    boolean hasExerciseConflict = false;
+    boolean hasSimulatedPosition =
+        endedMover != null && Objects.equals(endedMover.findValue(Field.EXERCISE), true);
+    List<Conflict> conflicts = attributes.view().conflicts();
+    for (int index = 0; index < conflicts.size(); index++) {
+      if (Objects.equals(conflicts.get(index).description().exercise(), true)) {
+        hasExerciseConflict = true;
+        hasSimulatedPosition |= conflicts.get(index).source().equals(attributes.getSourceName());
+      }
+    }
+    if (!attributes.isAlert()) {
+      return attributes.isExercise() || hasSimulatedPosition;
+    }
+    TrackFacts facts = attributes.facts().explicitFacts();
+    return (attributes.isExercise() || hasExerciseConflict)
+        && TrackView.findLiveAlerts(facts).stream()
+            .allMatch(alert -> statesExercise(alert.source(), facts, attributes));
+  }
+
+  /** An operator's entry that does not say so has the value of its track. */
+  private static boolean statesExercise(
+      String sourceName, TrackFacts facts, Attributes attributes) {
+    List<Object> values =
+        facts.sources().stream()
+            .filter(source -> Scope.getSourceName(source.source()).equals(sourceName))
+            .map(source -> source.findValue(Field.EXERCISE))
+            .filter(Objects::nonNull)
             .toList();
-    return attributes.isAlert()
-        ? attributes.alerts().stream()
-            .allMatch(alert -> attributes.isExercise() != opposingSources.contains(alert.source()))
-        : attributes.isExercise() || opposingSources.contains(attributes.getSourceName());
+    return values.isEmpty()
+        ? sourceName.equals(TrackFacts.MANUAL_ENTRY) && attributes.isExercise()
+        : !values.contains(false);
+  }
+
+  /** Returns the source of the position if its id has ended since, as a reused alias's has. */
+  private static @Nullable SourceFacts findEndedMover(Attributes attributes) {
+    TrackFacts facts = attributes.facts().explicitFacts();
+    SourceFacts mover = facts.merges().isEmpty() ? null : facts.findSource(attributes.source());
+    return mover != null && mover.getLastActiveMillis() <= facts.getDroppedAtMillis(mover.scope())
+        ? mover
+        : null;
   }
 }

@@ -47,6 +47,13 @@ class ReplacedMarkingTest extends SequencedTrack {
     assertThat(getMarkings()).containsExactly("UNCLASSIFIED");
   }
 
+  @Test
+  void joinedTextOfOneSourceCountsAsItsMarkings() {
+    submitRequest(createMarkedReport(590, "SECRET + CONFIDENTIAL REL TO USA", 5, null));
+
+    assertThat(getMarkings()).containsExactly("SECRET", "CONFIDENTIAL REL TO USA");
+  }
+
   private Request createMarkedReport(int seconds, String marking, int metres, String label) {
     return createReport(
         seconds,

@@ -3,7 +3,9 @@ package org.trackpicture.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,7 @@ import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Markings;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
@@ -561,6 +564,32 @@ class MergedIdsTest {
     submitDecision(innerId, "");
 
     assertThat(getAttributes(innerId).label()).isEmpty();
+  }
+
+  @Test
+  void positionOfAReusedAliasKeepsItsMarkingInEveryVersion() {
+    Description secret = AIRCRAFT.withValue(Field.MARKING, "SECRET");
+    reportBoth(AIRCRAFT);
+    mergeTracks();
+    for (int count = 0; count < 8; count++)
+      submitRequest(createReport(aliasId, secret, LATITUDE + 20));
+    Set<TrackState> versions = new LinkedHashSet<>();
+
+    submitAhead(createReport(aliasId, secret).withQuality(Quality.NONE.withNewTrack()));
+    for (int millis = 0; millis < 5_000; millis++) {
+      versions.add(cluster.getMachine(0).getProcess().getPicture().get(primaryId));
+      script.runForMillis(1);
+    }
+
+    assertThat(versions)
+        .hasSizeGreaterThan(1)
+        .allSatisfy(
+            version -> {
+              assertThat(version.observation().latitude()).isEqualTo(LATITUDE + 20);
+              assertThat(Markings.fromTrack(version, cluster.settings.precision()).markings())
+                  .as(version.toString())
+                  .contains("SECRET");
+            });
   }
 
   @Test

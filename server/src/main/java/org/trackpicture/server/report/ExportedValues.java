@@ -13,7 +13,15 @@ import java.util.regex.Pattern;
 public record ExportedValues(Map<String, String> textsByName) {
   static final ExportedValues NONE = new ExportedValues(Map.of());
   static final Set<String> NAMES =
-      Set.of("shown_at", "dropped", "withdrawn", "alerts", "dropped_at", "merged_into");
+      Set.of(
+          "shown_at",
+          "dropped",
+          "withdrawn",
+          "alerts",
+          "dropped_at",
+          "merged_into",
+          "amended",
+          "reported_label");
 
   private static final Pattern ALERT_TYPE = Pattern.compile("\"cot_type\":\"([^\"]+)\"");
 
@@ -28,6 +36,11 @@ public record ExportedValues(Map<String, String> textsByName) {
 
   public boolean isWithdrawn() {
     return Boolean.TRUE.equals(ValueSpellings.findBoolean(textsByName.get("withdrawn")));
+  }
+
+  /** Returns whether the label is an operator's, and no sensor states one. */
+  public boolean hasOnlyAmendedLabel() {
+    return getText("amended").contains("\"label\"") && getText("reported_label").isEmpty();
   }
 
   public List<String> getAlertTypes() {

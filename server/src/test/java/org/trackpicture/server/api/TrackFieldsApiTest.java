@@ -80,6 +80,17 @@ class TrackFieldsApiTest extends ApiFixture {
   }
 
   @Test
+  void alertOfASourceThatStatesNoExerciseIsRealAlsoBehindASimulatedOne() throws Exception {
+    Description alert = new Description(null, null, null, "b-a-o-tbl");
+    JsonNode track =
+        publishTrack(
+            createReport("beacon", alert, 0),
+            createReport("simulator", alert.withValue(Field.EXERCISE, true), 1));
+    assertThat(track.at("/alerts/0/source").asText()).isEqualTo("simulator");
+    assertThat(track.has("exercise")).isFalse();
+  }
+
+  @Test
   void claimsNameTheOtherSideOfAConflict() throws Exception {
     JsonNode track =
         publishTrack(
