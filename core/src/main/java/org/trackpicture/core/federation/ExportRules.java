@@ -112,6 +112,9 @@ record ExportRules(Federate federate, ClusterSettings settings) {
     if (Markings.fromAttributes(ownAttributes).isExercise()
         || (values.exercise() == null && attributes.isExercise() && hasThirdExercise(facts))) {
       values = values.withValue(Field.EXERCISE, true);
+    } else if (ownAttributes.isExercise()) {
+      // The federate gets no conflicts, and would take a real source's alert for an exercise.
+      values = values.withValue(Field.EXERCISE, false);
     }
     return addPosition(state, ownFacts, statement.withValues(values), filter);
   }

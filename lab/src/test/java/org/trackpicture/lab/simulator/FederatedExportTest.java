@@ -27,6 +27,19 @@ import org.trackpicture.core.track.TrackFilter;
 @Execution(ExecutionMode.CONCURRENT)
 class FederatedExportTest extends FederatedClusters {
   @Test
+  void realSourcesEmergencyOnAnExerciseCrossesAsReal() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "p", "simulator", 0, FRIEND.withValue(Field.EXERCISE, true), Quality.NONE);
+    saveReport(alpha, "p", 0, EMERGENCY.withValue(Field.EXERCISE, false));
+    waitUntil(() -> showsAlert(bravo, "alpha:p"));
+    assertThat(Markings.fromAttributes(getAttributes(bravo, "alpha:p")).isExercise()).isFalse();
+
+    cancelAlert(alpha, "p", AlertKind.EMERGENCY);
+
+    waitUntil(() -> Markings.fromAttributes(getAttributes(bravo, "alpha:p")).isExercise());
+  }
+
+  @Test
   void positionOfAMarkedAliasStaysAfterTheSeparation() {
     connectClusters(TrackFilter.ALL);
     saveReport(alpha, "p", "sensor", 0, FRIEND, createQuality(500));
