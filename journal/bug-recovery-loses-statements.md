@@ -23,7 +23,7 @@ keeps showing its own state until then. After a fence, members that are not ahea
 of a deposed owner's log, which `DiscardedUpdateTest` forbids. The grant now records the position of the resumed log.
 
 After a restore of five real posts with 40,000 tracks of two sensors, the members at first resubmitted all their hidden facts at once. Nothing was lost, but no
-probe report was saved for 36 s, on a machine with a load of 280 on 32 cores. A post now has at most 200 such requests pending.
+probe report was saved for 36 s, on a machine with a load of 280 on 32 cores. A post now has at most 200 such requests pending. In one later run of that case, at a load of 100, the longest gap was 7.0 s.
 
 **What cannot be fixed in R77.** Take a power loss at time T, and a cluster that ran on and then got images of time T on every
 surviving disk. The bytes are the same, the first must resume, and the second lacks updates. `resumed_from_disks` names T, and

@@ -1,5 +1,7 @@
 package org.trackpicture.core.federation;
 
+import org.trackpicture.core.replication.PictureStatus;
+import java.util.BitSet;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,26 +56,44 @@ final class Exporter {
   /** The unsent tracks that the quota admits whatever the order of the stream. */
   private final Set<String> reservedIds = new HashSet<>();
 
+  /**
+   * The shards whose replica can be older than the previous stream, because it has missed updates
+   * of members that are now unreachable. The importer keeps their tracks while it waits for them.
+   */
+  private final BitSet outdatedShards = new BitSet();
+
+  private final long minAsOfMillis;
   private final Interval collectionInterval = new Interval();
   private long nextNumber;
   private long frameMillis;
 
+  /** The previous stream has sent nothing that was saved after {@code minAsOfMillis}. */
   Exporter(
       LocalCluster cluster,
       Federate federate,
       GatewayMessage request,
-      byte @Nullable [] heldHashes) {
+      byte @Nullable [] heldHashes, long minAsOfMillis) {
     this.cluster = cluster;
+    this.minAsOfMillis = minAsOfMillis;
     rules = new ExportRules(federate, cluster.settings());
     links = new ExportedLinks(rules, cluster.picture()::findTrack, this::findPrimary);
     subscription = request.subscription();
     maxTrackCount = request.maxTrackCount();
     readsLinks = request.readsLinks();
     frameMillis = cluster.clock().getMonotonicMillis();
-    for (int shard = 0; shard < cluster.settings().getShardCount(); shard++) {
-      cluster.picture().getTracks(shard).forEach(state -> addState(state, unsentInitialStates));
-    }
+    outdatedShards.set(0, cluster.settings().getShardCount());
+    queueCurrentShards(frameMillis);
     reserveEarlierTracks(ByteBuffer.wrap(Objects.requireNonNullElse(heldHashes, new byte[0])));
+  }
+
+  private void queueCurrentShards(long nowMillis) {
+    List<PictureStatus.Shard> shards = cluster.picture().getStatus().shards();
+    for (int shard : outdatedShards.stream().toArray()) {
+      if (nowMillis - shards.get(shard).lagMillis() >= minAsOfMillis) {
+        outdatedShards.clear(shard);
+        cluster.picture().getTracks(shard).forEach(state -> addState(state, unsentInitialStates));
+      }
+    }
   }
 
   /**
@@ -117,7 +137,9 @@ final class Exporter {
   }
 
   void onChanged(TrackState state) {
-    addState(state, unsentChanges);
+    if (outdatedShards.isEmpty() || !outdatedShards.get(cluster.settings().shardMap().getShard(state.id()))) {
+      addState(state, unsentChanges);
+    }
   }
 
   private void addState(TrackState state, Map<String, Unsent> ordinaryQueue) {
@@ -158,6 +180,9 @@ final class Exporter {
   /** The frame exceeds {@code capacityBytes} by at most one track. */
   GatewayMessage.Frame createFrame(int capacityBytes, long pictureLagMillis, long nowMillis) {
     frameMillis = nowMillis;
+    if (!outdatedShards.isEmpty()) {
+      queueCurrentShards(nowMillis);
+    }
     queueWithheldTracks();
     if (collectionInterval.isDue(nowMillis, TimeBase.RESULT_BOUND_MILLIS)) {
       sentTombstoneIds.stream()
@@ -188,7 +213,7 @@ final class Exporter {
     return new GatewayMessage.Frame(
         subscription,
         cluster.settings().precision(),
-        unsentInitialStates.isEmpty(),
+        unsentInitialStates.isEmpty() && outdatedShards.isEmpty(),
         pictureLagMillis + nowMillis - oldestMillis,
         withheldIds.size(),
         writer.toByteArray());
