@@ -284,9 +284,15 @@ final class PositionRules {
         || reportingSources.canTakeOver(held, report);
   }
 
-  /** A track rather becomes stale than steps back to a source that is catching up. */
+  /**
+   * A track rather becomes stale than steps back to a source that is catching up. {@link #mustWait}
+   * decides when a local source replaces a federate, because only its positions are exported.
+   */
   private boolean stepsBack(TrackState held, Request.Report report) {
-    return changesSource(held, report) && reportingSources.isBehindByBias(held, report);
+    return changesSource(held, report)
+        && (Scope.isFederateSource(report.source())
+            || !Scope.isFederateSource(held.attributes().source()))
+        && reportingSources.isBehindByBias(held, report);
   }
 
   /** The position of a former alias has no source that could continue it. */

@@ -1,8 +1,7 @@
 package org.trackpicture.core.federation;
 
-import org.trackpicture.core.replication.PictureStatus;
-import java.util.BitSet;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -21,6 +20,7 @@ import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.replication.PictureStatus;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteWriter;
 
@@ -72,7 +72,8 @@ final class Exporter {
       LocalCluster cluster,
       Federate federate,
       GatewayMessage request,
-      byte @Nullable [] heldHashes, long minAsOfMillis) {
+      byte @Nullable [] heldHashes,
+      long minAsOfMillis) {
     this.cluster = cluster;
     this.minAsOfMillis = minAsOfMillis;
     rules = new ExportRules(federate, cluster.settings());
@@ -137,7 +138,8 @@ final class Exporter {
   }
 
   void onChanged(TrackState state) {
-    if (outdatedShards.isEmpty() || !outdatedShards.get(cluster.settings().shardMap().getShard(state.id()))) {
+    if (outdatedShards.isEmpty()
+        || !outdatedShards.get(cluster.settings().shardMap().getShard(state.id()))) {
       addState(state, unsentChanges);
     }
   }

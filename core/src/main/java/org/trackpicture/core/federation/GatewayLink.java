@@ -177,7 +177,9 @@ final class GatewayLink implements LinkListener {
         && nowMillis >= nextStreamMillis
         && nowMillis - pictureLagMillis >= subscribedAtMillis - TIMEOUT_MILLIS) {
       nextStreamMillis = nowMillis + TIMEOUT_MILLIS;
-      exporter = new Exporter(cluster, federate, lastMessage, receivedHashes, subscribedAtMillis - TIMEOUT_MILLIS);
+      exporter =
+          new Exporter(
+              cluster, federate, lastMessage, receivedHashes, subscribedAtMillis - TIMEOUT_MILLIS);
     }
     if ((isReady
             && capacityBytes > 0

@@ -1,10 +1,10 @@
 package org.trackpicture.lab.simulator;
 
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -137,28 +137,36 @@ class FederatedGatewayTest extends FederatedClusters {
     connectClusters(null);
     federateClusters(large, alpha, TrackFilter.ALL, Federate.Quota.DEFAULT);
     String trackId = findTrackId(large, ids -> ids.contains(0) && !ids.contains(1));
-    List<Integer> memberIds = large.getGrant(large.settings.shardMap().getShard(trackId)).getMemberIds();
+    List<Integer> memberIds =
+        large.getGrant(large.settings.shardMap().getShard(trackId)).getMemberIds();
     String otherId = findTrackId(large, ids -> !memberIds.containsAll(ids));
     submitReport(large, trackId, FRIEND);
     waitUntil(() -> isShown(alpha, "large:" + trackId));
-    large.getMachines().forEach(machine -> machine.isDownlinkJammed = !memberIds.contains(machine.postId));
-    large.submitRequests(large.getMachine(0), List.of(new Request.Drop(trackId, 0, createOrigin())));
+    large
+        .getMachines()
+        .forEach(machine -> machine.isDownlinkJammed = !memberIds.contains(machine.postId));
+    large.submitRequests(
+        large.getMachine(0), List.of(new Request.Drop(trackId, 0, createOrigin())));
     waitUntil(() -> !isShown(alpha, "large:" + trackId));
 
     memberIds.forEach(postId -> large.getMachine(postId).crashProcess());
     large.getMachines().forEach(machine -> machine.isDownlinkJammed = false);
     scheduler.runForMillis(15_000);
-    large.submitRequests(large.getMachine(1), List.of(workload.createReport(large, otherId, true, FRIEND)));
+    large.submitRequests(
+        large.getMachine(1), List.of(workload.createReport(large, otherId, true, FRIEND)));
 
     waitUntil(() -> isShown(alpha, "large:" + otherId));
     assertThat(isShown(alpha, "large:" + trackId)).as("the dropped import is shown").isFalse();
     memberIds.forEach(postId -> large.getMachine(postId).startProcess());
-    waitUntil(() -> alpha.getMachine(3).getProcess().getPost().getStatus().federates().stream()
-        .allMatch(status -> status.isConnected() && status.lagMillis() < 2_000));
+    waitUntil(
+        () ->
+            alpha.getMachine(3).getProcess().getPost().getStatus().federates().stream()
+                .allMatch(status -> status.isConnected() && status.lagMillis() < 2_000));
     assertThat(isShown(alpha, "large:" + trackId)).isFalse();
   }
 
-  private static String findTrackId(SimulatedCluster cluster, Predicate<List<Integer>> memberFilter) {
+  private static String findTrackId(
+      SimulatedCluster cluster, Predicate<List<Integer>> memberFilter) {
     int shard =
         IntStream.range(0, cluster.getShardCount())
             .filter(index -> memberFilter.test(cluster.getGrant(index).getMemberIds()))
