@@ -26,6 +26,9 @@ stored no ended signals either, so a second 1200 ended an officer's emergency. T
 The histories' other differences came from their script, whose restart delays the later steps by over 10 s. That passes the 30 s for which a position carries a squawk, and the
 time for which one source keeps a track. They went away when the connected post got the same delays.
 
+An independent test of the fix (OU13) exhausted a heap of 256 MiB with three feeds of 100,000 addresses, because each write copied everything several times. A table now stores its most
+recently heard entries, one per 64 KiB of the heap and at most 50,000. The table of SBS addresses is bounded by the heap too, and takes only those with a position.
+
 **Rejected.** A request that an owner keeps without a position needs a new format, and a cut-off post cannot read it back. Storing every name that was ever heard
 would rewrite megabytes for each new vessel, so only names that no position has carried are stored.
 

@@ -66,6 +66,10 @@ public final class LocalContacts {
   private final LocalAdmission admission;
   private final ContactChanges changes = new ContactChanges();
   private final Map<String, LocalContact> contactsById = new ConcurrentHashMap<>();
+
+  /** The primary's id for each alias of a contact that has an alert. */
+  private final Map<String, String> alertedIdsByAlias = new ConcurrentHashMap<>();
+
   private final Set<String> changedIds = new LinkedHashSet<>();
   private final AtomicLong evictedCount = new AtomicLong();
   private final AtomicLong knownCount = new AtomicLong();
@@ -246,7 +250,7 @@ public final class LocalContacts {
 
   /** Returns the id's contact, or else its saved track, if that shows an alert. */
   public @Nullable TrackState findAlertedTrack(String trackId) {
-    LocalContact contact = findContact(trackId);
+    LocalContact contact = findContact(alertedIdsByAlias.getOrDefault(trackId, trackId));
     TrackState track = contact != null ? contact.state() : markedTracks.findTrack(trackId);
     return track != null && track.attributes().isAlert() ? track : null;
   }
@@ -600,11 +604,24 @@ public final class LocalContacts {
   private void publishContact(String trackId, @Nullable LocalContact contact) {
     LocalContact previous =
         contact == null ? contactsById.remove(trackId) : contactsById.put(trackId, contact);
+    List<String> aliasIds = listAlertedAliases(contact);
+    aliasIds.forEach(aliasId -> alertedIdsByAlias.put(aliasId, trackId));
+    for (String aliasId : listAlertedAliases(previous)) {
+      if (!aliasIds.contains(aliasId)) {
+        alertedIdsByAlias.remove(aliasId, trackId);
+      }
+    }
     knownCount.addAndGet(
         (contact != null && contact.isKnown() ? 1L : 0L)
             - (previous != null && previous.isKnown() ? 1L : 0L));
     if (!Objects.equals(previous, contact)) {
       changes.addChange(trackId, contact);
     }
+  }
+
+  private static List<String> listAlertedAliases(@Nullable LocalContact contact) {
+    return contact == null || contact.unsavedAlerts().isEmpty()
+        ? List.of()
+        : contact.state().attributes().getMergedIds();
   }
 }

@@ -73,13 +73,15 @@ final class AsterixTracks {
   private final AsterixAdsbValues adsbValues = new AsterixAdsbValues(adsbTracks);
 
   StoredState copyState(long minTimeMillis) {
-    Set<AsterixObject> numbered = new HashSet<>(objectsByNumber.values());
-    Set<AsterixObject> holders = new HashSet<>(addresses.getHolders());
+    Predicate<AsterixObject> isRecent = object -> object.lastMillis >= minTimeMillis;
+    Set<AsterixObject> numbered =
+        new HashSet<>(PersistentDecoder.selectStored(objectsByNumber.values(), isRecent));
+    Set<AsterixObject> holders =
+        new HashSet<>(PersistentDecoder.selectStored(addresses.getHolders(), isRecent));
     Map<String, AsterixSignals.StoredState> signals = new HashMap<>();
     signalsBySensor.forEach((name, held) -> signals.put(name, held.copyState(minTimeMillis)));
     return new StoredState(
         Stream.concat(numbered.stream(), holders.stream().filter(Predicate.not(numbered::contains)))
-            .filter(object -> object.lastMillis >= minTimeMillis)
             .map(
                 object ->
                     new StoredRole(

@@ -2,7 +2,6 @@ package org.trackpicture.server.feed;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -71,20 +70,20 @@ final class CotDecoder extends FeedDecoder {
 
   @Override
   public Record copyState(long minTimeMillis) {
-    List<StoredAlerts> alerts = new ArrayList<>();
-    raisedAlerts.forEach(
-        (key, raised) -> {
-          // A device sends its alert only once, and that lasts for at least a day.
-          if (raised.receivedAtMillis >= minTimeMillis - TimeUnit.DAYS.toMillis(1)) {
-            alerts.add(
-                new StoredAlerts(
-                    key,
-                    List.copyOf(raised.kinds),
-                    raised.receivedAtMillis,
-                    raised.cancelledAtMillis));
-          }
-        });
-    return new StoredState(List.copyOf(exerciseIds), alerts);
+    // A device sends its alert only once, and that lasts for at least a day.
+    long minMillis = minTimeMillis - TimeUnit.DAYS.toMillis(1);
+    return new StoredState(
+        PersistentDecoder.selectStored(exerciseIds, trackId -> true),
+        PersistentDecoder.selectStored(
+                raisedAlerts.entrySet(), entry -> entry.getValue().receivedAtMillis >= minMillis)
+            .stream()
+            .map(entry -> copyAlerts(entry.getKey(), entry.getValue()))
+            .toList());
+  }
+
+  private static StoredAlerts copyAlerts(SenderTrack key, RaisedAlerts raised) {
+    return new StoredAlerts(
+        key, List.copyOf(raised.kinds), raised.receivedAtMillis, raised.cancelledAtMillis);
   }
 
   @Override

@@ -2,9 +2,12 @@ package org.trackpicture.server.feed;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.RecordCodec;
 import org.trackpicture.server.storage.SnapshotFile;
@@ -18,6 +21,9 @@ final class PersistentDecoder implements FrameDecoder, AutoCloseable {
 
   /** A large state is written less often, because the post's log shares the disk. */
   private static final int MAX_BYTES_PER_MILLISECOND = 256;
+
+  /** While it is written, an entry and its copies take about 1 KiB, so a table 1/64 of the heap. */
+  static final long MAX_STORED_COUNT = Math.min(50_000, Runtime.getRuntime().maxMemory() / 65_536);
 
   private final FrameDecoder decoder;
   private final LongSupplier minTimeMillis;
@@ -37,6 +43,15 @@ final class PersistentDecoder implements FrameDecoder, AutoCloseable {
           return decoder;
         });
     file = new SnapshotFile(path, 0, this::getDueFrameCount, this::encodeState);
+  }
+
+  /** Returns the last matches in a table whose most recently used entries come last. */
+  static <T> List<T> selectStored(Collection<T> entries, Predicate<T> filter) {
+    long matchCount = entries.stream().filter(filter).count();
+    return entries.stream()
+        .filter(filter)
+        .skip(Math.max(0, matchCount - MAX_STORED_COUNT))
+        .toList();
   }
 
   @Override

@@ -31,6 +31,10 @@ import org.trackpicture.server.report.TransponderIds;
 final class SbsDecoder extends FeedDecoder {
   private static final Set<String> OTHER_LINE_TYPES = Set.of("SEL", "ID", "AIR", "STA", "CLK");
 
+  /** An address takes about 256 bytes, so all get 1/64 of the heap. */
+  private static final int MAX_ADDRESS_COUNT =
+      (int) Math.min(100_000, Runtime.getRuntime().maxMemory() / 16_384);
+
   private static final int ADDRESS_FIELD = 4;
   private static final int GENERATED_DATE_FIELD = 6;
   private static final int LOGGED_DATE_FIELD = 8;
@@ -55,7 +59,7 @@ final class SbsDecoder extends FeedDecoder {
 
   private final SbsClock clock;
   private final SensedTracks tracks = new SensedTracks();
-  private final Map<String, SbsAddress> addresses = new LruMap<>(SensedTracks.MAX_TRACK_COUNT);
+  private final Map<String, SbsAddress> addresses = new LruMap<>(MAX_ADDRESS_COUNT);
   private final DistressSignals signals = new DistressSignals();
   private final RepeatDetector repeats = new RepeatDetector();
 
@@ -73,7 +77,7 @@ final class SbsDecoder extends FeedDecoder {
     return new StoredState(
         tracks.copyTracks(minTimeMillis),
         signals.copySignals(minTimeMillis),
-        addresses.values().stream()
+        PersistentDecoder.selectStored(addresses.values(), address -> true).stream()
             .map(address -> address.copyAddress(minTimeMillis))
             .filter(Objects::nonNull)
             .toList());
@@ -154,7 +158,11 @@ final class SbsDecoder extends FeedDecoder {
     SbsValues values = line.values();
     long timeMillis = line.timeMillis();
     SbsSignals lineSignals = new SbsSignals(signals, values, timeMillis, line.isDated(), sink);
-    SbsAddress address = addresses.computeIfAbsent(line.addressId(), SbsAddress::new);
+    SbsAddress address =
+        report != null
+            ? addresses.computeIfAbsent(line.addressId(), SbsAddress::new)
+            : Objects.requireNonNullElseGet(
+                addresses.get(line.addressId()), () -> new SbsAddress(line.addressId()));
     List<Aircraft> senders = List.of();
     if (line.isDated() || sink.canBeLive()) {
       senders =

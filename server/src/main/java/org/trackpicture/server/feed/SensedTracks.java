@@ -1,6 +1,5 @@
 package org.trackpicture.server.feed;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -12,7 +11,7 @@ import org.trackpicture.server.report.TransponderIds;
 /** What a decoder remembers of each transponder, since SBS and AIS messages are partial. */
 final class SensedTracks {
   /** The least recently heard transponder is forgotten first. */
-  static final int MAX_TRACK_COUNT = 100_000;
+  private static final int MAX_TRACK_COUNT = 100_000;
 
   /**
    * An unchanged name is sent again after this time, since another feed may have created the track
@@ -157,28 +156,28 @@ final class SensedTracks {
   }
 
   List<StoredTrack> copyTracks(long minTimeMillis) {
-    List<StoredTrack> stored = new ArrayList<>();
-    tracks.forEach(
-        (trackId, track) -> {
-          if (track.getLastValueMillis() >= minTimeMillis) {
-            stored.add(
-                new StoredTrack(
-                    trackId,
-                    track.label,
-                    track.labelMillis,
-                    track.nameStatedMillis,
-                    track.isNamePending,
-                    track.squawk,
-                    track.squawkMillis,
-                    track.altitude.copyValue(),
-                    track.speed.copyValue(),
-                    track.course.copyValue(),
-                    track.isGeometricAltitude,
-                    track.isAirborne,
-                    track.isSurfaceEmitter));
-          }
-        });
-    return stored;
+    return PersistentDecoder.selectStored(
+            tracks.entrySet(), entry -> entry.getValue().getLastValueMillis() >= minTimeMillis)
+        .stream()
+        .map(entry -> copyTrack(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  private static StoredTrack copyTrack(String trackId, SensedTrack track) {
+    return new StoredTrack(
+        trackId,
+        track.label,
+        track.labelMillis,
+        track.nameStatedMillis,
+        track.isNamePending,
+        track.squawk,
+        track.squawkMillis,
+        track.altitude.copyValue(),
+        track.speed.copyValue(),
+        track.course.copyValue(),
+        track.isGeometricAltitude,
+        track.isAirborne,
+        track.isSurfaceEmitter);
   }
 
   void restoreTrack(StoredTrack stored) {

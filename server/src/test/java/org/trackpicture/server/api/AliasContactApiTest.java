@@ -116,6 +116,18 @@ class AliasContactApiTest extends ApiFixture {
   }
 
   @Test
+  void unsavedAlertIsFoundUnderItsAliasUntilTheSeparation() {
+    saveMerge(Phase.MERGED, ALIAS_FACTS);
+    addUnsavedEmergency();
+    waitForFanOut();
+    assertThat(post.fanOut.getLocalContacts().findAlertedTrack("b").id()).isEqualTo("a");
+
+    saveMerge(Phase.SEPARATING, ALIAS_FACTS);
+    waitForFanOut();
+    assertThat(post.fanOut.getLocalContacts().findAlertedTrack("b").id()).isEqualTo("b");
+  }
+
+  @Test
   void cancelledEntryOfAnAliasLeavesItsPrimary() throws Exception {
     saveMerge(Phase.MERGED, ALIAS_FACTS);
     post.unreachableShard = SETTINGS.shardMap().getShard("b");

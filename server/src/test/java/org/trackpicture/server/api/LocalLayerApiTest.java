@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
@@ -26,6 +27,7 @@ import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.fanout.LocalContactRecorder;
 import org.trackpicture.server.fanout.LocalContacts;
 import org.trackpicture.server.storage.SnapshotFile;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Each test starts at a cut-off post that has saved the track "a" at longitude 1, 9 s ago. */
 class LocalLayerApiTest extends ApiFixture {
@@ -251,6 +253,27 @@ class LocalLayerApiTest extends ApiFixture {
     submitReports(formatReport("a", 1_000, 1.001, "\"marking\":\"UNCLASSIFIED\""));
 
     assertThat(getContact().get("marking").asText()).isEqualTo("SECRET + UNCLASSIFIED");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "refused-signal-stays-after-failover", message = "alert of the contact")
+  void ordinarySquawkThatAnotherPostHasSavedEndsARefusedSignal() throws Exception {
+    String record =
+        "{\"icao24\":\"4b1908\",\"time\":%d,\"lat\":54,\"lon\":18,\"squawk\":\"7700\"}\n";
+    submitReports(record.formatted(NOW_MILLIS / 1000 - 5));
+    Request.Report signal = (Request.Report) post.requests.get(post.requests.size() - 1);
+    reconnectPost();
+    Request ordinary =
+        new Request.Report(
+                signal.trackId(),
+                signal.observation(),
+                signal.source(),
+                Description.NONE.withValue(Field.SQUAWK, "1200"),
+                Quality.NONE)
+            .withTime(NOW_MILLIS, FakePost.SETTINGS.precision());
+    post.submitRequests(signal.source(), List.of(ordinary)).join();
+
+    assertThat(getContact().path("alert").asBoolean()).as("alert of the contact").isFalse();
   }
 
   @Test

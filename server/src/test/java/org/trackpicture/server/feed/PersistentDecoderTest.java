@@ -88,6 +88,20 @@ class PersistentDecoderTest {
   }
 
   @Test
+  void stateHasOnlyTheMostRecentlyHeardTracks() {
+    FeedDecoder decoder = FeedProtocol.SBS.createDecoder(TimeParser.DEFAULT, "");
+    RecordingSink sink = new RecordingSink(FeedProtocol.SBS);
+    for (long address = PersistentDecoder.MAX_STORED_COUNT + 1; address > 0; address--) {
+      decodeMessage(decoder, "MSG,4,1,1,%X,1,,,,,,,400,90,,,0,,,,,".formatted(address), 0, sink);
+    }
+
+    List<SensedTracks.StoredTrack> tracks =
+        ((SbsDecoder.StoredState) decoder.copyState(1)).tracks();
+    assertThat((long) tracks.size()).isEqualTo(PersistentDecoder.MAX_STORED_COUNT);
+    assertThat(tracks.get(tracks.size() - 1).trackId()).isEqualTo("icao:000001");
+  }
+
+  @Test
   void damagedFileIsIgnored() throws IOException {
     RecordingSink sink = new RecordingSink(FeedProtocol.SBS);
     try (PersistentDecoder decoder = openDecoder(FeedProtocol.SBS, 1)) {
