@@ -22,6 +22,7 @@ public final class SensorRouter {
   private final BitSet downPosts = new BitSet();
   private final BitSet cutOffPosts = new BitSet();
   private final BitSet stoppedPosts = new BitSet();
+  private final BitSet startingPosts = new BitSet();
   private final BitSet isolatedPosts = new BitSet();
   private final int[] lastTargets;
   private final long[] reportCounts;
@@ -52,6 +53,7 @@ public final class SensorRouter {
       default -> {
         if (fault.action().startsProcess()) {
           stoppedPosts.andNot(posts);
+          startingPosts.or(posts);
           downPosts.or(posts);
         }
       }
@@ -63,6 +65,9 @@ public final class SensorRouter {
   /** {@code state} is that of the post's status, or empty if it did not answer. */
   public synchronized void onPostState(int postIndex, String state) {
     cutOffPosts.set(postIndex, state.equals("cut_off"));
+    if (state.equals("connected") || cutOffPosts.get(postIndex)) {
+      startingPosts.clear(postIndex);
+    }
     if (!cutOffPosts.get(postIndex)) {
       downPosts.set(postIndex, !state.equals("connected") || hasLastingFault(postIndex));
     }
@@ -71,6 +76,11 @@ public final class SensorRouter {
   /** Returns whether a fault that has not ended keeps the post from converging. */
   public synchronized boolean hasLastingFault(int postIndex) {
     return stoppedPosts.get(postIndex) || isolatedPosts.get(postIndex);
+  }
+
+  /** Returns false while the post is stopped or isolated, or its new process is still starting. */
+  synchronized boolean mustSaveRequests(int postIndex) {
+    return !hasLastingFault(postIndex) && !startingPosts.get(postIndex);
   }
 
   /** Returns -1 if every post is down. */

@@ -53,14 +53,14 @@ public final class UrgentRequests {
     return recorder.run.targets().containsKey(Figure.URGENT_FAILED_FRACTION.getKey());
   }
 
-  /** Call it every {@link #INTERVAL_MILLIS}. A post that is stopped or isolated is exempt. */
+  /** Call it every {@link #INTERVAL_MILLIS}. A post that is stopped, starting or isolated is exempt. */
   public void submitNextRequest() {
     int sentMillis = clock.getAsInt();
     int postCount = recorder.run.lab().posts().size();
     int postIndex = Math.floorMod(sentMillis / INTERVAL_MILLIS, postCount);
     if (sentMillis < recorder.run.warmupMillis()
         || sentMillis >= recorder.run.getLoadEndMillis()
-        || router.hasLastingFault(postIndex)) {
+        || !router.mustSaveRequests(postIndex)) {
       return;
     }
     String prefix =
@@ -74,7 +74,7 @@ public final class UrgentRequests {
             // Every final picture must then have the track, unless it has expired.
             recorder.getTrack(trackId).raiseSavedVersion(1);
           }
-          if (!router.hasLastingFault(postIndex)) {
+          if (router.mustSaveRequests(postIndex)) {
             recorder.writer.addEvent(
                 new Event.UrgentResult(clock.getAsInt(), postIndex, sentMillis, isSaved));
           }

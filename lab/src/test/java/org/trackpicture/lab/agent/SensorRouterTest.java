@@ -57,6 +57,19 @@ class SensorRouterTest {
     assertThat(loadMoveTargets()).containsExactly(NEXT_INDEX);
   }
 
+  @Test
+  void restartedPostNeedNotSaveRequestsUntilItIsConnected() {
+    injectFault(Fault.Action.KILL);
+    injectFault(Fault.Action.RESTART);
+    router.onPostState(HOME_INDEX, "recovering");
+    assertThat(router.mustSaveRequests(HOME_INDEX)).isFalse();
+
+    router.onPostState(HOME_INDEX, "connected");
+    router.onPostState(HOME_INDEX, "");
+
+    assertThat(router.mustSaveRequests(HOME_INDEX)).isTrue();
+  }
+
   private void injectFault(Fault.Action action) {
     router.onFault(Fault.create(action, List.of(recorder.run.getPostName(HOME_INDEX))));
   }
