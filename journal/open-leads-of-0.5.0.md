@@ -13,8 +13,3 @@ Two independent reviews compared every changed test with `cff2d20a`, by reading.
 - Not tried: gateways that have relocated to radios, a forced roster that restores a wider export filter, and outbox entries in a restored backup.
 - At `22a547a0`, `lab simulate --federation --seed 56409` shows a dropped import again. Both members of its shard at the exporter lost their disks, and the gateway that took over had never shown the drop. Whether the drop
   itself was lost there is not established.
-
-## Checks that are weaker than at `112a7c4d`
-
-`StallLimitTest.ownerIsCutFromBothStandbys` passed then and is now an expected failure, with a second test that bounds its stall at 5.4 s.
-The other checks of that review have been [restored](restored-checks.md).

@@ -46,6 +46,7 @@ A model that wrote none of these tests restored them, and compared every checker
 | --- | --- |
 | `StallAnalyzer` | It was easier when the ingress changed during a stall, and is [now stricter](cause-of-a-drop.md#stalls-r56-r58). |
 | `TrackChecker`, `ConsolePicture`, `MonotonicPicture`, `SavedNeverLost` | They accept a fall at a separation, because each id must return to its own position. Otherwise they are stricter. |
+| `ImportsStepBackWithOrigin` | An import may step back, because it must equal its origin. Any fall of the origin in the whole run had excused that. The origin must now have left the same position. |
 | `DecisionNeverReversed` | Stricter for a single id, where it checks each field. A merged track may lose only the decision of an id that has left. |
 | `MergesConverge` | It accepts a label that has lapsed between two reports, if the post has shown it during that wait. |
 | `SingleValuePerVersion` | Stricter for alerts and drops. It accepts a federate's later label after a saved clearing, because a clearing removes only the local one. It accepts `superseded` for a report that a removal covers on a revived track, because a repetition must change nothing. It does not check that this report is a repetition. |
@@ -63,10 +64,11 @@ A model that wrote none of these tests restored them, and compared every checker
 | R63 | Both were defects of the tests: a browser aborts a navigation at a network change, and an earlier test's contacts kept the banner. This is from their commits, and was not run again. |
 | R64 | The peak uplink rose between `aa692d20` and 0.4.0, when radios got [a second mirror](second-backup.md). After a relay's loss, [each new mirror takes 30% of the link](near-posts.md), which fits peaks of either 31% or about 60%. That is inferred, and was not measured. The `unknown` results of a slow link rise only while its home shards return, as above. The missing contact fits [the delay of the exchange](bug-first-unsaved-positions-shared-late.md), and was not reproduced. |
 | FS2 | [A defect of the figure](bug-partition-latency-counts-next-outage.md) |
-| FS3 | The understated lag has [a likely cause](bug-slow-standby-understates-lag.md), which is fixed. The run was not repeated. |
+| FS3 | The understated lag has [a likely cause](bug-slow-standby-understates-lag.md), which is fixed. Its seed has no violation in the simulator at 1% of the load, where processing takes no time. The real run was not repeated. |
 
 ## Planted bugs
 
 All 33 patches were applied to `e5f7b870`, by a runner that replaces classes in one JVM and repeats each failing seed or test without the patch.
 The checks found 32. `stored-request-is-superseded` changed the answer to a repeated decision, and not what its header said, and no test of its list noticed.
 That change is now `repeated-decision-is-superseded`, with a new case in `RequestOrderTest`. A new patch has the old name and breaks the stated rule.
+At `6149a6e7`, the checks found all 34, and each of the 13 rules of a track has one. `lab/planted-bugs/check` itself ran for three of them.

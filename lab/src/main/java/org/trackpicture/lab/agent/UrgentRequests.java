@@ -53,7 +53,9 @@ public final class UrgentRequests {
     return recorder.run.targets().containsKey(Figure.URGENT_FAILED_FRACTION.getKey());
   }
 
-  /** Call it every {@link #INTERVAL_MILLIS}. A post that is stopped, starting or isolated is exempt. */
+  /**
+   * Call it every {@link #INTERVAL_MILLIS}. A post that is stopped, starting or isolated is exempt.
+   */
   public void submitNextRequest() {
     int sentMillis = clock.getAsInt();
     int postCount = recorder.run.lab().posts().size();

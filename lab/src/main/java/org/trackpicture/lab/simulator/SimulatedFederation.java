@@ -77,7 +77,7 @@ final class SimulatedFederation {
               cluster.history.addPossibleDrop(track.id(), Long.MAX_VALUE);
           }
         });
-    cluster.invariants.add(steps.createInvariant(name));
+    cluster.invariants.add(steps.createInvariant(name, cluster.settings.precision()));
     clusters.add(cluster);
     names.add(name);
     roster
@@ -91,7 +91,7 @@ final class SimulatedFederation {
   void keepOnlyOrderInvariants() {
     for (SimulatedCluster cluster : clusters) {
       cluster.invariants.removeIf(invariant -> !(invariant instanceof MonotonicPicture));
-      cluster.invariants.add(steps.createInvariant(getName(cluster)));
+      cluster.invariants.add(steps.createInvariant(getName(cluster), cluster.settings.precision()));
     }
   }
 
