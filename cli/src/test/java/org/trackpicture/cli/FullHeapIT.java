@@ -6,10 +6,14 @@ import static org.trackpicture.cli.InstalledCluster.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -29,6 +33,7 @@ class FullHeapIT {
 
   private final AtomicInteger batchCount = new AtomicInteger();
   private final AtomicInteger fullCount = new AtomicInteger();
+  private final AtomicInteger cotEventCount = new AtomicInteger();
   private ReleaseCluster cluster;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -36,12 +41,14 @@ class FullHeapIT {
 
   @Test
   void noPostEndsWhileAnotherIsKilledAndRestartedAtEveryLimit() throws Exception {
-    ScheduledExecutorService executor = Executors.newScheduledThreadPool(12);
+    ScheduledExecutorService executor = Executors.newScheduledThreadPool(14);
     try (InstalledArchive archive = new InstalledArchive(directory)) {
       Files.writeString(
           directory.resolve("lib/post-jvm.options"), "\n-Xmx256m\n", StandardOpenOption.APPEND);
       cluster = new ReleaseCluster(archive, directory, "brigade");
       cluster.startRelease(POST_NAMES, List.of());
+      int feedPort = archive.allocatePort();
+      addFeed("kestrel", feedPort);
       cluster.runRelease("admin bootstrap");
       cluster.waitUntilReady(POST_NAMES);
       for (String name : POST_NAMES) {
@@ -51,6 +58,16 @@ class FullHeapIT {
           .atMost(Duration.ofMinutes(3))
           .failFast(() -> assertRunning(archive, POST_NAMES))
           .until(() -> fullCount.get() >= 30);
+      int filledBatchCount = batchCount.get();
+      // A cut-off post fills its retry table and its contacts.
+      cluster.signalPosts("STOP", POST_NAMES.subList(1, 3));
+      repeatTask(executor, 500, () -> sendCotEvents(feedPort));
+      createWait()
+          .atMost(Duration.ofMinutes(3))
+          .failFast(() -> assertRunning(archive, POST_NAMES))
+          .until(() -> cluster.readMetrics("kestrel").contains("retry_overflow"));
+      cluster.signalPosts("CONT", POST_NAMES.subList(1, 3));
+      cluster.waitUntilReady(POST_NAMES);
       for (String name : POST_NAMES) {
         for (String path : List.of("/v1/duplicates", "/v1/history?id_prefix=none")) {
           repeatTask(executor, 1_000, () -> cluster.sendRequest(name, "GET", path, ""));
@@ -76,6 +93,21 @@ class FullHeapIT {
                       .path("shards")
                       .valueStream()
                       .allMatch(shard -> shard.path("standbys").size() == 2));
+
+      AtomicInteger changeCount = new AtomicInteger();
+      repeatTask(
+          executor,
+          10,
+          () ->
+              submitBlock(
+                  "sensor",
+                  "osprey",
+                  changeCount.getAndIncrement(),
+                  ",\"marking\":\"RESTRICTED\",\"label\":\"M"));
+      createWait()
+          .atMost(Duration.ofMinutes(3))
+          .failFast(() -> assertRunning(archive, POST_NAMES))
+          .until(() -> changeCount.get() > filledBatchCount / ROLES.size());
 
       String emergency = formatReport("beacon", ",\"cot_type\":\"b-a-o-tbl\"");
       waitUntil(
@@ -111,13 +143,17 @@ class FullHeapIT {
     String members =
         ",\"cot_type\":\"a-f-G\",\"team\":\"Cyan\",\"label\":\""
             + "L".repeat(block % 5 == 0 ? 120 : 8);
+    return submitBlock(ROLES.get((batch + block) % ROLES.size()), name, block, members);
+  }
+
+  /** {@code members} end within a label, which each track's number completes. */
+  private List<JsonNode> submitBlock(String role, String name, int block, String members)
+      throws IOException {
     String body =
         IntStream.range(block * BATCH_SIZE, (block + 1) * BATCH_SIZE)
             .mapToObj(index -> formatReport("t" + index, members + index % 1_000 + "\""))
             .collect(Collectors.joining("\n"));
-    List<JsonNode> results =
-        cluster.sendRequest(
-            ROLES.get((batch + block) % ROLES.size()), name, "POST", "/v1/reports", body);
+    List<JsonNode> results = cluster.sendRequest(role, name, "POST", "/v1/reports", body);
     if (results.stream()
         .anyMatch(
             result ->
@@ -125,6 +161,31 @@ class FullHeapIT {
       fullCount.incrementAndGet();
     }
     return results;
+  }
+
+  private void addFeed(String name, int port) throws Exception {
+    cluster.killPosts(List.of(name));
+    Files.writeString(
+        directory.resolve("brigade/posts/" + name + "/post.toml"),
+        "\n[[feeds]]\nname = 'cot'\nprotocol = 'cot'\nlisten_tcp = '127.0.0.1:" + port + "'\n",
+        StandardOpenOption.APPEND);
+    cluster.startPosts(ReleaseCluster.THIS_BUILD, List.of(name));
+  }
+
+  /** Returns the number of events sent so far. Each has a new id. */
+  private int sendCotEvents(int port) throws IOException {
+    Instant now = Instant.now();
+    StringBuilder events = new StringBuilder();
+    for (int count = 0; count < BATCH_SIZE; count++) {
+      events.append(
+          ("<event version='2.0' uid='c%d' type='a-f-G' how='m-g' time='%s' start='%2$s' stale='%s'>"
+                  + "<point lat='54' lon='18' hae='0' ce='10' le='10'/></event>")
+              .formatted(cotEventCount.incrementAndGet(), now, now.plusSeconds(600)));
+    }
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.getOutputStream().write(events.toString().getBytes(StandardCharsets.UTF_8));
+    }
+    return cotEventCount.get();
   }
 
   private static String formatReport(String id, String members) {

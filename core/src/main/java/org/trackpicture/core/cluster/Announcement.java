@@ -9,10 +9,10 @@ import org.trackpicture.core.wire.Signed;
  * @param ready whether it has caught up since it started
  * @param draining whether it sheds its roles, on request or because its disk is stalled
  * @param storageSlow whether a slow disk is a cause of {@code draining}
- * @param maxTrackCount the number of tracks and tombstones that fit its heap
+ * @param maxTrackCount the units of {@code TrackWeight} that fit its heap
  * @param newestClusterVersion its build's {@link ClusterVersions#NEWEST}
  * @param bearer the index of its current bearer
- * @param hiddenWeight roughly the {@code TrackWeight} of the hidden facts of the shards it owns
+ * @param hiddenWeight roughly the units of the hidden facts of the shards it owns
  */
 public record Announcement(
     long incarnationNumber,

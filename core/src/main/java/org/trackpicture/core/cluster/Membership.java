@@ -9,6 +9,7 @@ import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.link.PathQuality;
 import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.track.TrackWeight;
 
 /** Combines announcements, reachability, cluster time and grants into the post's view. */
 public final class Membership implements ClusterView {
@@ -24,10 +25,12 @@ public final class Membership implements ClusterView {
   private final PlacementPlanner planner;
   private final ClusterClock clusterClock;
   private final MassTakeover massTakeover;
+  private final CapacityShares capacityShares;
   private final Stability stability = new Stability();
   private final Map<Integer, Long> fastAtMillisByPost = new HashMap<>();
   private int trackCapacity = Integer.MAX_VALUE;
   private int freeTrackCount = Integer.MAX_VALUE;
+  private int admissibleTrackCount = Integer.MAX_VALUE;
 
   public Membership(
       Clock clock,
@@ -48,6 +51,7 @@ public final class Membership implements ClusterView {
     planner =
         new PlacementPlanner(clock, settings, links, localPost, this, announcements, shardRates);
     massTakeover = new MassTakeover(this, settings.getShardCount());
+    capacityShares = new CapacityShares(settings.getShardCount(), clock.getMonotonicMillis());
     clusterClock = new ClusterClock(clock, links, localPost, settings);
     messenger.setCompressedPeers(this::takesCompression);
   }
@@ -110,19 +114,47 @@ public final class Membership implements ClusterView {
    * Every post holds every track, and can become a member of every shard. The smallest announced
    * capacity therefore limits the picture and all hidden facts together.
    */
-  public void refreshFreeTrackCount(int heldTrackCount) {
+  public void refreshFreeTrackCount(List<CapacityShares.ShardLoad> loads) {
+    BitSet ownerIds = new BitSet();
+    BitSet cutOffShards = new BitSet();
+    boolean hasQuorumContact = hasQuorumContact();
+    long heldWeight = 0;
+    for (int shard = 0; shard < loads.size(); shard++) {
+      heldWeight += loads.get(shard).weight();
+      Grant grant = getGrant(shard);
+      if (grant != null) {
+        ownerIds.set(grant.owner().postId());
+        cutOffShards.set(shard, !hasQuorumContact || !isReachable(grant.owner().postId()));
+      }
+    }
     int maxTrackCount = Integer.MAX_VALUE;
-    int hiddenWeight = 0;
     for (RosterPost post : getRoster().posts()) {
       Announcement announcement = getAnnouncement(post.id());
       if (announcement != null && !post.retired()) {
         maxTrackCount = Math.min(maxTrackCount, announcement.maxTrackCount());
         // The successors of a lost owner announce its facts.
-        hiddenWeight += isReachable(post.id()) ? announcement.hiddenWeight() : 0;
+        heldWeight +=
+            ownerIds.get(post.id())
+                ? (long) announcement.hiddenWeight() * TrackWeight.BYTES_PER_UNIT
+                : 0;
       }
     }
     trackCapacity = maxTrackCount;
-    freeTrackCount = maxTrackCount - heldTrackCount - hiddenWeight;
+    long capacity = (long) maxTrackCount * TrackWeight.BYTES_PER_UNIT;
+    freeTrackCount = TrackWeight.toUnits(capacity - heldWeight);
+    admissibleTrackCount =
+        TrackWeight.toUnits(
+            capacityShares.refreshShares(
+                capacity,
+                capacity - heldWeight,
+                loads,
+                cutOffShards::get,
+                clock.getMonotonicMillis()));
+  }
+
+  /** Returns {@link #getFreeTrackCount}, or less in a partition; see {@link CapacityShares}. */
+  public int getAdmissibleTrackCount() {
+    return admissibleTrackCount;
   }
 
   /** Returns the smallest announced capacity. */

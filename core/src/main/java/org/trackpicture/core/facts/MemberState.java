@@ -46,7 +46,7 @@ public final class MemberState {
 
   private final CollectedIds collectedIds = new CollectedIds();
   private Floors floors = NO_FLOORS;
-  private int hiddenWeight;
+  private long hiddenWeight;
 
   /** Returns all facts of the track whose latest version is {@code version}. */
   public TrackFacts getFacts(TrackState version, Precision precision) {
@@ -83,7 +83,7 @@ public final class MemberState {
   }
 
   /** Returns the total {@link TrackWeight} of the hidden facts. */
-  public int getHiddenWeight() {
+  public long getHiddenWeight() {
     return hiddenWeight;
   }
 
@@ -185,7 +185,13 @@ public final class MemberState {
   /** {@code findTrack} returns the latest version of a track. */
   public void applyRecord(ShardRecord record, Function<String, @Nullable TrackState> findTrack) {
     if (record instanceof HiddenFacts hidden) {
-      setHiddenFacts(hidden.trackId(), hidden.facts());
+      TrackState version = findTrack.apply(hidden.trackId());
+      StoredFacts facts = hidden.facts();
+      setHiddenFacts(
+          hidden.trackId(),
+          facts == null || version == null
+              ? facts
+              : facts.shareValues(version.attributes().values()));
     } else if (record instanceof Restatement change) {
       TrackState version =
           findTrack.apply(

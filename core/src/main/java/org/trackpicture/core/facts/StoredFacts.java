@@ -53,12 +53,18 @@ public record StoredFacts(
         : TrackFacts.ofSource(source, statedAtMillis, Claim.createClaims(stated, statedAtMillis));
   }
 
-  /** Returns equal facts that refer to {@code values} if they hold an equal description. */
+  /** Returns equal facts that refer to {@code values}, or to its texts, where those are equal. */
   @SuppressWarnings("ReferenceEquality")
   public StoredFacts shareValues(Description values) {
-    return values == stated || !values.equals(stated)
+    if (stated != null) {
+      return values == stated || !values.equals(stated)
+          ? this
+          : new StoredFacts(explicitFacts, observationTime, source, values, statedAtMillis);
+    }
+    TrackFacts shared = SharedTexts.shareTexts(explicitFacts, values);
+    return shared == explicitFacts
         ? this
-        : new StoredFacts(explicitFacts, observationTime, source, values, statedAtMillis);
+        : new StoredFacts(shared, observationTime, source, null, statedAtMillis);
   }
 
   /** Returns the facts of a live track that show {@code values} and precede every other fact. */

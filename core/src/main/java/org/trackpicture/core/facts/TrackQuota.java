@@ -32,8 +32,14 @@ final class TrackQuota {
   /** Covers a radar's scan while a shard refuses its part of 20,000 new ids a second. */
   private static final int MAX_REFUSED_ID_COUNT = 16_384;
 
-  /** The weight by which alerts can exceed the picture's limit. It takes about 16 MiB. */
-  private static final int ALERT_RESERVE_WEIGHT = 16_384;
+  /** The weight by which alerts can exceed the picture's limit. */
+  private static final long ALERT_RESERVE_WEIGHT = 20L << 20;
+
+  /** The part of that reserve that changed values can take, so that their tracks keep moving. */
+  private static final long CHANGE_RESERVE_WEIGHT = 8L << 20;
+
+  /** Covers a further value of ordinary length, or the record of a replaced marking. */
+  private static final int MAX_CHANGE_WEIGHT = 512;
 
   /** One source's tracks whose second report is overdue. */
   private static final class SingleReportTracks {
@@ -107,12 +113,14 @@ final class TrackQuota {
     if (throttleFirstReport(track, siblingCount, clusterTimeMillis)) {
       return RefusalDetail.Template.SINGLE_REPORT_TRACKS;
     }
-    return findExceededShare(track, Math.min(freeInShard * siblingCount, freeInPicture));
+    return log.getTrackCount(getSource(track)) > MAX_HELD_TO_FREE_RATIO * freeInShard
+        ? RefusalDetail.Template.SOURCE_SHARE
+        : findExceededShare(track, freeInPicture);
   }
 
-  private RefusalDetail.@Nullable Template findExceededShare(TrackState track, long freeCount) {
+  private RefusalDetail.@Nullable Template findExceededShare(TrackState track, long freeWeight) {
     long siblingCount = settings.shardMap().getSiblingShardCount(track.id());
-    return log.getTrackCount(getSource(track)) * siblingCount > MAX_HELD_TO_FREE_RATIO * freeCount
+    return log.getWeight(getSource(track)) * siblingCount > MAX_HELD_TO_FREE_RATIO * freeWeight
         ? RefusalDetail.Template.SOURCE_SHARE
         : null;
   }
@@ -128,19 +136,30 @@ final class TrackQuota {
       return null;
     }
     long freeWeight = getFreeWeight(contents);
-    boolean isHeavier = TrackWeight.computeGrowth(held, contents) > 0;
+    int growth = TrackWeight.computeGrowth(held, contents);
     if (freeWeight > 0) {
-      return isHeavier ? findExceededShare(held, freeWeight) : null;
+      return growth > MAX_CHANGE_WEIGHT ? findExceededShare(held, freeWeight) : null;
     }
     TrackFacts heldFacts = log.getMemberState().getFacts(held, settings.precision());
-    return isHeavier
-            || TrackWeight.computeFactsWeight(facts) > TrackWeight.computeFactsWeight(heldFacts)
+    int factsGrowth =
+        TrackWeight.computeFactsWeight(facts) - TrackWeight.computeFactsWeight(heldFacts);
+    boolean isCoveredChange =
+        !contents.attributes().isAlert()
+            && freeWeight > -CHANGE_RESERVE_WEIGHT
+            && countEntries(facts) <= countEntries(heldFacts);
+    return Math.max(growth, factsGrowth) > (isCoveredChange ? MAX_CHANGE_WEIGHT : 0)
         ? RefusalDetail.Template.PICTURE_FULL
         : null;
   }
 
+  private static long countEntries(TrackFacts facts) {
+    return facts.sources().stream().filter(source -> !FormerMarkings.isRecord(source)).count()
+        + facts.events().size()
+        + facts.merges().size();
+  }
+
   private long getFreeWeight(TrackState contents) {
-    return (long) freePictureTrackCount.getAsInt()
+    return (long) freePictureTrackCount.getAsInt() * TrackWeight.BYTES_PER_UNIT
         + (contents.attributes().isAlert() ? ALERT_RESERVE_WEIGHT : 0);
   }
 

@@ -103,7 +103,7 @@ final class OwnerRole {
             storedLog.getLog(),
             grant.epoch(),
             membership.getLocalPostId(),
-            membership::getFreeTrackCount,
+            membership::getAdmissibleTrackCount,
             history);
 
     backlogStartIndex = storedLog.getLog().getIndex();

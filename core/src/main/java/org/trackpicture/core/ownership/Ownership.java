@@ -18,6 +18,7 @@ import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackWeight;
 import org.trackpicture.core.wire.ByteReader;
 
 /** Routes grants, requests and timers to this post's part in each shard. */
@@ -135,12 +136,13 @@ public final class Ownership {
     return factory.getCleanStops();
   }
 
-  /** Returns the total weight of the hidden facts of the shards that this post owns. */
+  /** Returns the weight of the hidden facts of the shards that this post owns, in units. */
   public int getOwnedHiddenWeight() {
-    return groupMembers.stream()
-        .filter(member -> member.getOwnerRole() != null)
-        .mapToInt(member -> member.getStoredLog().getLog().getMemberState().getHiddenWeight())
-        .sum();
+    return TrackWeight.toUnits(
+        groupMembers.stream()
+            .filter(member -> member.getOwnerRole() != null)
+            .mapToLong(member -> member.getStoredLog().getLog().getMemberState().getHiddenWeight())
+            .sum());
   }
 
   public boolean holdsRole() {

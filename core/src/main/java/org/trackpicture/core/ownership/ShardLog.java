@@ -38,6 +38,7 @@ public final class ShardLog {
   private final SlotIndex slotIndex = new SlotIndex(slot -> tracks.get(slot).id);
   private final MemberState memberState = new MemberState();
   private final Map<String, Integer> trackCountsBySource = new HashMap<>();
+  private final Map<String, Long> weightsBySource = new HashMap<>();
   private long index;
   private long versionFloor;
 
@@ -120,12 +121,14 @@ public final class ShardLog {
     return slots;
   }
 
-  /**
-   * Returns the total {@link TrackWeight} of the tracks and tombstones whose reporting source is
-   * {@code source}.
-   */
+  /** Returns the number of tracks and tombstones whose reporting source is {@code source}. */
   public int getTrackCount(String source) {
     return trackCountsBySource.getOrDefault(source, 0);
+  }
+
+  /** Returns the total {@link TrackWeight} of those. */
+  public long getWeight(String source) {
+    return weightsBySource.getOrDefault(source, 0L);
   }
 
   LogBatch createSnapshot() {
@@ -148,7 +151,7 @@ public final class ShardLog {
       addTrackCount(state, 1);
       return;
     }
-    if (entry.getAttributes() != state.attributes()) {
+    if (entry.getAttributes() != state.attributes() || entry.isDropped() != state.dropped()) {
       addTrackCount(entry.getState(), -1);
       addTrackCount(state, 1);
     }
@@ -173,8 +176,12 @@ public final class ShardLog {
   private void addTrackCount(TrackState state, int change) {
     trackCountsBySource.merge(
         state.attributes().source(),
-        change * TrackWeight.computeWeight(state),
+        change,
         (count, added) -> count + added == 0 ? null : count + added);
+    weightsBySource.merge(
+        state.attributes().source(),
+        (long) change * TrackWeight.computeWeight(state),
+        (weight, added) -> weight + added == 0 ? null : weight + added);
   }
 
   /** Takes an index without a change, so that the standby must acknowledge in the owner's epoch. */
@@ -234,7 +241,11 @@ public final class ShardLog {
   }
 
   private void replaceTracks(UnaryOperator<TrackState> replaceState) {
-    tracks.forEach(entry -> entry.setState(replaceState.apply(entry.getState())));
+    for (MutableState entry : tracks) {
+      addTrackCount(entry.getState(), -1);
+      entry.setState(replaceState.apply(entry.getState()));
+      addTrackCount(entry.getState(), 1);
+    }
   }
 
   private static int getNewestEpoch(Collection<TrackState> states) {

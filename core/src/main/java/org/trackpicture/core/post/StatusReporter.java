@@ -105,7 +105,7 @@ final class StatusReporter {
     membership.refreshMembers(
         announcementSource.createAnnouncement(
             hasCaughtUp, draining, maxTrackCount, ownership.getOwnedHiddenWeight()));
-    membership.refreshFreeTrackCount(dissemination.getTotalWeight());
+    membership.refreshFreeTrackCount(dissemination.getShardLoads());
     PostStatus.State newState =
         !hasCaughtUp
             ? PostStatus.State.RECOVERING

@@ -5,7 +5,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.CapacityShares.ShardLoad;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
@@ -396,9 +398,11 @@ public final class Dissemination {
     return restorationTracker;
   }
 
-  /** See {@link Replica#getTotalWeight}. */
-  public int getTotalWeight() {
-    return replica.getTotalWeight();
+  public List<ShardLoad> getShardLoads() {
+    return IntStream.range(0, replica.getShardCount())
+        .mapToObj(this::getShardReplica)
+        .map(shard -> new ShardLoad(shard.getWeight(), shard.getAsOfMillis()))
+        .toList();
   }
 
   /** Returns the source of the records that the host must store. */

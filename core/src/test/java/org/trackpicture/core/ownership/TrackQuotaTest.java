@@ -8,7 +8,11 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Precision;
@@ -18,6 +22,7 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.track.TrackWeight;
 
 class TrackQuotaTest {
   private static final int POOL_SHARD_COUNT = 100;
@@ -108,7 +113,9 @@ class TrackQuotaTest {
     while (submitAlert("t" + trackCount) instanceof Result.Saved) {
       trackCount++;
     }
-    assertThat(log.getTrackCount("beacon")).isEqualTo(5 * trackCount);
+    assertThat(trackCount).isPositive();
+    assertThat(log.getWeight("beacon"))
+        .isGreaterThanOrEqualTo(5L * TrackWeight.BYTES_PER_UNIT * trackCount);
   }
 
   @Test
@@ -148,12 +155,98 @@ class TrackQuotaTest {
     nowMillis -= 1_000;
     submitReport("t", "second");
     sequencer.takeBatch();
-    assertThat(log.getMemberState().getHiddenWeight()).isEqualTo(2);
+    assertThat(log.getMemberState().getHiddenWeight()).isEqualTo(552);
     pictureLimit = 0;
     assertThat(submitReport("t", "third")).isInstanceOf(Result.Refused.class);
     assertThat(submitReport("t", "second")).isNotInstanceOf(Result.Refused.class);
     log.collectTombstone(log.getTrack("t"));
     assertThat(log.getMemberState().getHiddenWeight()).isZero();
+  }
+
+  @Test
+  void changedValuesAndADropAddNoWeight() {
+    submitValues("t", "beacon", createValues("UNIT-1"));
+    long weight = computeTotalWeight();
+
+    submitValues("t", "beacon", createValues("TEAM-1"));
+    assertThat(log.getTrack("t").attributes().facts().stated()).isNull();
+    assertThat(computeTotalWeight()).isEqualTo(weight);
+    submitReport("t", "beacon");
+    assertThat(computeTotalWeight()).as("with hidden facts").isGreaterThan(weight);
+    sequencer.sequenceRequest(new Request.Withdrawal("t", ++nowMillis, true), nowMillis);
+    assertThat(log.getTrack("t").dropped()).isTrue();
+    assertThat(computeTotalWeight()).isLessThanOrEqualTo(weight);
+  }
+
+  @Test
+  void furtherValueCountsAndPassesAFullPictureUntilItsReserveIsUsed() {
+    submitValues("t", "beacon", createValues("UNIT-1"));
+    submitValues("other", "beacon", createValues("UNIT-2"));
+    long weight = computeTotalWeight();
+    Description marked = createValues("UNIT-3").withValue(Field.MARKING, "RESTRICTED");
+
+    pictureLimit = 0;
+    assertThat(submitValues("t", "beacon", marked)).isInstanceOf(Result.Saved.class);
+    assertThat(computeTotalWeight()).isGreaterThan(weight);
+    pictureLimit = -8_192;
+    assertThat(submitValues("other", "beacon", marked)).isInstanceOf(Result.Refused.class);
+    assertThat(submitValues("other", "beacon", createValues("TEAM-2")))
+        .isInstanceOf(Result.Saved.class);
+    assertThat(submitAlert("other")).isInstanceOf(Result.Saved.class);
+  }
+
+  /** The capacity is that of a heap of 1 GiB, and one source reports every track's position. */
+  @Test
+  void brigadeWithFourSensorsAndEveryValueFitsAGibibyte() {
+    for (int round = 0; round < 2; round++) {
+      for (String source : List.of("first", "second", "third", "fourth")) {
+        submitValues("track-12345", source, createAllValues("UNIT-1234" + round));
+      }
+    }
+    submitValues("track-12345", "first", createAllValues("UNIT-12341"));
+    nowMillis -= 100;
+    submitValues("track-12345", "second", createAllValues("UNIT-12341"));
+    TrackState track = log.getTrack("track-12345");
+    assertThat(track.attributes().facts().explicitFacts().sources()).hasSize(4);
+    long freeWeight =
+        (long) TrackWeight.computeCapacity(1L << 30) * TrackWeight.BYTES_PER_UNIT
+            - 60_000 * computeTotalWeight();
+
+    assertThat(log.getMemberState().getHiddenWeight()).isPositive();
+    assertThat(60_000L * TrackWeight.computeWeight(track)).isLessThan(8 * freeWeight);
+  }
+
+  @Test
+  void agreeingClaimsShareOneText() {
+    submitValues("t", "first", createValues(new String("UNIT-1".toCharArray())));
+    submitValues("t", "second", createValues(new String("UNIT-1".toCharArray())));
+
+    Attributes attributes = log.getTrack("t").attributes();
+    assertThat(attributes.facts().explicitFacts().sources())
+        .hasSize(2)
+        .allSatisfy(
+            source ->
+                assertThat(source.findClaim(Field.LABEL).value()).isSameAs(attributes.label()));
+  }
+
+  private long computeTotalWeight() {
+    sequencer.takeBatch();
+    return log.getTracks().stream().mapToLong(TrackWeight::computeWeight).sum()
+        + log.getMemberState().getHiddenWeight();
+  }
+
+  private static Description createValues(String label) {
+    return new Description(Domain.LAND, Affiliation.FRIEND, label, "a-f-G-U-C");
+  }
+
+  private static Description createAllValues(String label) {
+    return createValues(label)
+        .withValue(Field.EXERCISE, false)
+        .withValue(Field.MARKING, "RESTRICTED")
+        .withValue(Field.SQUAWK, "1200")
+        .withValue(Field.ICAO_ADDRESS, "4B1908")
+        .withValue(Field.TEAM, "Cyan")
+        .withValue(Field.ROLE, "Team Member");
   }
 
   private Result submitLongLabel(String trackId) {
@@ -202,14 +295,14 @@ class TrackQuotaTest {
   }
 
   private Result submitReport(String trackId, String source) {
+    return submitValues(trackId, source, Description.NONE);
+  }
+
+  private Result submitValues(String trackId, String source, Description values) {
     nowMillis += 100;
     return sequencer.sequenceRequest(
         new Request.Report(
-            trackId,
-            new Observation(nowMillis / 100, 0, 0, 0, 0, 0),
-            source,
-            Description.NONE,
-            Quality.NONE),
+            trackId, new Observation(nowMillis / 100, 0, 0, 0, 0, 0), source, values, Quality.NONE),
         nowMillis);
   }
 }

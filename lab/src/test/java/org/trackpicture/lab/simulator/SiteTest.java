@@ -13,7 +13,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.post.Post;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
@@ -47,6 +49,38 @@ class SiteTest {
     outsider = script.cluster.getMachine(siteLinks.length());
     homeShards = site.stream().map(this::getHomeShard).toList();
     waitForSiteGroups();
+  }
+
+  @Test
+  void bothSidesOfAPartitionTogetherStayWithinTheSmallestHeap() {
+    startCluster("SS");
+    script.cluster.invariants.removeIf(OverloadTest::needsHistory);
+    outsider.getProcess().getPost().setMaxTrackCount(2_000);
+    script.runForMillis(2_000);
+    cutOffSite();
+    script.runForMillis(8_000);
+
+    long siteWeight = fillShard(site.get(0), homeShards.get(0));
+    long quorumWeight = fillShard(outsider, ScriptedCluster.SHARD);
+
+    assertThat(List.of(siteWeight, quorumWeight)).allMatch(weight -> weight >= 200);
+    assertThat(siteWeight + quorumWeight).isLessThanOrEqualTo(2_000);
+  }
+
+  /** Returns the units of weight that 1,000 new tracks add before they are refused. */
+  private long fillShard(Machine ingress, int shard) {
+    Post post = ingress.getProcess().getPost();
+    long freeCount = post.getStatus().freeTrackCount();
+    for (int firstIndex = 1_000; firstIndex < 2_000; firstIndex += 10) {
+      List<Request> reports = new ArrayList<>();
+      for (int index = firstIndex; index < firstIndex + 10; index++) {
+        reports.add(script.workload.createReport(script.workload.getTrackId(shard, index), 0));
+      }
+      post.submitRequests("client", 0, reports, results -> {});
+      script.runForMillis(200);
+    }
+    script.runForMillis(2_000);
+    return freeCount - post.getStatus().freeTrackCount();
   }
 
   @ParameterizedTest

@@ -102,7 +102,10 @@ public final class ApiServer implements AutoCloseable {
             Math.min(MAX_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()),
             post::getClusterTimeMillis,
             watermarks::add);
-    limits = new ServerLimits(computeConnectionLimits(settings.maxConnections()));
+    limits =
+        new ServerLimits(
+            computeConnectionLimits(settings.maxConnections()),
+            () -> post.getStatus().freeTrackCount());
     PostDirectory directory = new PostDirectory(settings.peers());
     AlarmMonitor alarmMonitor =
         new AlarmMonitor(

@@ -3,6 +3,9 @@ package org.trackpicture.server.api;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
+import org.trackpicture.core.track.TrackWeight;
+import org.trackpicture.server.post.SpareHeap;
 
 /**
  * The memory of the requests in progress: bodies, parsed reports and unsent responses. Thread-safe.
@@ -16,17 +19,26 @@ final class MemoryBudget {
   /** Enough for one request with the largest body and the largest number of reports. */
   private static final long MAX_CLIENT_BYTES = 160L << 20;
 
-  /** A picture at its limit takes half of the heap, and the collector needs some of the rest. */
   private static final int HEAP_DIVISOR = 4;
+
+  /** The share beside a full picture. The rest is borrowed from the picture's free capacity. */
+  private static final int MIN_HEAP_DIVISOR = 8;
+
+  private static final int BYTES_PER_FREE_UNIT =
+      TrackWeight.BYTES_PER_UNIT - SpareHeap.BYTES_PER_TRACK;
 
   private static final int HEADROOM_DIVISOR = 4;
 
   private final Map<Client, Long> byteCountsByClient = new HashMap<>();
   private final long maxTotalByteCount;
   private final long maxClientByteCount;
+  private final long minTotalByteCount;
+  private final IntSupplier freeTrackCount;
   private long totalByteCount;
 
-  MemoryBudget(long heapByteCount) {
+  MemoryBudget(long heapByteCount, IntSupplier freeTrackCount) {
+    this.freeTrackCount = freeTrackCount;
+    minTotalByteCount = heapByteCount / MIN_HEAP_DIVISOR;
     maxTotalByteCount = Math.min(MAX_TOTAL_BYTES, heapByteCount / HEAP_DIVISOR);
     maxClientByteCount = maxTotalByteCount * MAX_CLIENT_BYTES / MAX_TOTAL_BYTES;
   }
@@ -54,11 +66,16 @@ final class MemoryBudget {
                   + maxClientByteCount
                   + " bytes of memory that this post's heap allows; nothing was submitted, so send fewer reports per request");
         }
+        long limitBytes =
+            Math.min(
+                maxTotalByteCount,
+                minTotalByteCount
+                    + (long) Math.max(0, freeTrackCount.getAsInt()) * BYTES_PER_FREE_UNIT);
         checkLimit(
             "this client",
             byteCountsByClient.getOrDefault(client, 0L) + neededByteCount,
-            maxClientByteCount);
-        checkLimit("all clients", totalByteCount + neededByteCount, maxTotalByteCount);
+            Math.min(maxClientByteCount, limitBytes - limitBytes / HEADROOM_DIVISOR));
+        checkLimit("all clients", totalByteCount + neededByteCount, limitBytes);
         setByteCount(newByteCount);
       }
     }

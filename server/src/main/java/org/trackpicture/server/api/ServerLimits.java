@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.trackpicture.server.access.ConnectionQuota;
 import org.trackpicture.server.access.HandshakeLimiter;
 import org.trackpicture.server.access.RetransmissionMonitor;
@@ -31,12 +32,13 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
   private final ConnectionQuota refusalQuota;
   private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter(System::nanoTime);
   private final Semaphore streamPermits;
-  private final MemoryBudget memoryBudget = new MemoryBudget(Runtime.getRuntime().maxMemory());
+  private final MemoryBudget memoryBudget;
   private final AtomicLong refusedCount = new AtomicLong();
 
   private volatile BooleanSupplier isShedding = () -> false;
 
-  ServerLimits(ConnectionLimits limits) {
+  ServerLimits(ConnectionLimits limits, IntSupplier freeTrackCount) {
+    memoryBudget = new MemoryBudget(Runtime.getRuntime().maxMemory(), freeTrackCount);
     this.limits = limits;
     connectionQuota = new ConnectionQuota(() -> limits.fitToProcess().httpCount());
     refusalQuota = new ConnectionQuota(() -> limits.fitToProcess().httpRefusalCount());

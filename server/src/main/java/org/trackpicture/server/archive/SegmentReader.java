@@ -32,7 +32,10 @@ final class SegmentReader implements Closeable {
   private static final int BYTES_PER_BUCKET = 100_000;
 
   /** A decoder's track, and the copy of it that a query keeps across segments. */
-  private static final int BYTES_PER_TRACK = 1_100;
+  private static final int MIN_BYTES_PER_TRACK = 1_100;
+
+  /** A track with more texts or facts takes this part of its weight. */
+  private static final int WEIGHT_DIVISOR = 2;
 
   private static final int CHECK_INTERVAL_BYTES = 1 << 20;
 
@@ -222,7 +225,9 @@ final class SegmentReader implements Closeable {
             (slot, track) -> {
               if (slot >= knownSlotCount && slot >= slotCountsByBucket.getOrDefault(bucket, 0)) {
                 slotCountsByBucket.put(bucket, slot + 1);
-                heldByteCount += (long) BYTES_PER_TRACK * TrackWeight.computeWeight(track);
+                heldByteCount +=
+                    Math.max(
+                        MIN_BYTES_PER_TRACK, TrackWeight.computeWeight(track) / WEIGHT_DIVISOR);
               }
               onTrack.accept(track);
             });

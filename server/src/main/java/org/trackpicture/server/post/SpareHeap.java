@@ -4,11 +4,11 @@ import java.util.function.IntSupplier;
 
 /**
  * The memory for work that can be refused and repeated, such as a scan or a read of the history. It
- * is a sixteenth of the heap, and what the picture leaves of its own half. Thread-safe.
+ * is a sixteenth of the heap, and what the picture leaves of its own share. Thread-safe.
  */
 public final class SpareHeap {
-  /** The live memory of one unit of {@code TrackWeight}, which is half of its share of the heap. */
-  private static final int BYTES_PER_TRACK = 1_024;
+  /** Its part of each free unit of {@code TrackWeight}. The requests get the rest. */
+  public static final int BYTES_PER_TRACK = 1_024;
 
   private static final int HEAP_DIVISOR = 16;
 

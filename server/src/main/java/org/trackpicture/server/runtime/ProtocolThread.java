@@ -31,6 +31,7 @@ import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.core.track.TrackWeight;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.CotAlertDetail;
 import org.trackpicture.server.storage.FileStorage;
@@ -48,8 +49,6 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   private static final long MAX_BACKLOG_MILLIS = 500;
   // Leaves an admitted request the window's latency, and a second more.
   private static final long MAX_LIMITED_DELAY_MILLIS = 1_000;
-  // Includes the collector's headroom and the clients' buffers; see journal/fair-overload.md.
-  private static final int HEAP_BYTES_PER_TRACK = 2_048;
   private static final int MAX_QUEUED_COMMANDS = 64;
   // A fixed period batches the inputs and needs no wake-up calls; see journal/post-jvm.md.
   private static final long POLL_INTERVAL_NANOS = 4_000_000;
@@ -109,8 +108,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     this.starvation =
         new StarvationMonitor(
             devices.clock(), () -> TimeUnit.NANOSECONDS.toMillis(system.getProcessCpuTime()));
-    post.setMaxTrackCount(
-        (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TRACK));
+    post.setMaxTrackCount(TrackWeight.computeCapacity(Runtime.getRuntime().maxMemory()));
     post.setCompressor(new DeflateCompressor());
     post.setDetailFilter(CotAlertDetail::filterElements);
     this.status = post.getStatus();

@@ -77,7 +77,7 @@ class BlockedRequestApiTest extends ApiFixture {
                 channel.pipeline().lastContext(),
                 new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/stream"),
                 new ArrivalTime(0, 0),
-                new MemoryBudget(Long.MAX_VALUE),
+                new MemoryBudget(Long.MAX_VALUE, () -> Integer.MAX_VALUE),
                 server.getMetrics(),
                 () -> {})
             .startStream(MediaTypes.NDJSON);

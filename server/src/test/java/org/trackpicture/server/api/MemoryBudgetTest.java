@@ -7,13 +7,23 @@ import java.net.InetAddress;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
-  private final MemoryBudget budget = new MemoryBudget(256L << 20);
+  private int freeTrackCount = Integer.MAX_VALUE;
+  private final MemoryBudget budget = new MemoryBudget(256L << 20, () -> freeTrackCount);
 
   @Test
   void requestsGetAQuarterOfASmallHeap() {
     reserveMebibytes("first", 30);
     assertThat(getRefusalStatus("second", 30)).isEqualTo(503);
     reserveMebibytes("second", 20);
+  }
+
+  @Test
+  void requestsGetAnEighthBesideAFullPictureAndNoClientTakesItAll() {
+    freeTrackCount = -5;
+    assertThat(getRefusalStatus("first", 20)).isEqualTo(503);
+    reserveMebibytes("first", 18);
+    assertThat(getRefusalStatus("second", 12)).isEqualTo(503);
+    reserveMebibytes("second", 10);
   }
 
   @Test

@@ -56,7 +56,6 @@ public final class Replica {
   private final IntArrayList freeEntryIndexes = new IntArrayList();
   private final ShardReplica[] shards;
   private final StateHistory history = new StateHistory();
-  private int totalWeight;
 
   public Replica(
       Clock clock,
@@ -87,11 +86,6 @@ public final class Replica {
 
   public int getEntryCount() {
     return entriesById.size();
-  }
-
-  /** Returns the sum of the {@link TrackWeight} of all entries. */
-  public int getTotalWeight() {
-    return totalWeight;
   }
 
   public StateHistory getHistory() {
@@ -135,7 +129,7 @@ public final class Replica {
     ReplicaEntry entry =
         new ReplicaEntry(shard, index, ++shards[shard].lastSerialNumber, state, indexBound);
     entriesById.put(state.id(), entry);
-    totalWeight += TrackWeight.computeWeight(state);
+    shards[shard].weight += TrackWeight.computeWeight(state);
     shards[shard].entries.add(entry);
     shards[shard].tombstoneCount += state.dropped() ? 1 : 0;
     return entry;
@@ -225,7 +219,7 @@ public final class Replica {
     if (state.dropped() != entry.isDropped()) {
       shards[entry.shard].tombstoneCount += state.dropped() ? 1 : -1;
     }
-    totalWeight += TrackWeight.computeGrowth(previous, state);
+    shards[entry.shard].weight += TrackWeight.computeGrowth(previous, state);
     entry.setState(state);
     shards[entry.shard].unstoredChanges.addChange(entry, state, previous);
   }
@@ -396,7 +390,7 @@ public final class Replica {
     replica.entries.removeIf(entry -> isRemoved.test(entry) && removedEntries.add(entry));
     for (ReplicaEntry entry : removedEntries) {
       entriesById.remove(entry.id);
-      totalWeight -= TrackWeight.computeWeight(entry.getState());
+      replica.weight -= TrackWeight.computeWeight(entry.getState());
       freeEntryIndexes.pushInt(entry.index);
       entry.isRemoved = true;
       replica.tombstoneCount -= entry.isDropped() ? 1 : 0;

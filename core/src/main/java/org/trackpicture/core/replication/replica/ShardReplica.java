@@ -9,6 +9,7 @@ import org.trackpicture.core.track.TrackState;
 public final class ShardReplica {
   final List<ReplicaEntry> entries = new ArrayList<>();
   int tombstoneCount;
+  long weight;
   long lastSerialNumber;
   final UnstoredChanges unstoredChanges = new UnstoredChanges();
   boolean hasUnstoredWatermark;
@@ -62,6 +63,11 @@ public final class ShardReplica {
 
   public int getTombstoneCount() {
     return tombstoneCount;
+  }
+
+  /** Returns the sum of the {@code TrackWeight} of its entries. */
+  public long getWeight() {
+    return weight;
   }
 
   public List<ReplicaEntry> getEntries() {

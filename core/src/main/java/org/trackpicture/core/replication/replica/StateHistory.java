@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.track.TrackWeight;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
@@ -35,12 +37,16 @@ public final class StateHistory {
   /** More of them, as in a series of takeovers, shorten the retention. They take about 5 MiB. */
   public static final int MAX_IRREGULAR_STATE_COUNT = 1 << 16;
 
+  /** So do more bytes of the replaced attributes that only they keep. */
+  static final int MAX_REPLACED_BYTES = 8 << 20;
+
   /** Covers the retention at a log's highest rate of entries. */
   private static final int MAX_MARK_COUNT = 2_048;
 
   private static final class Page {
     final ByteWriter records = new ByteWriter();
     final List<TrackState> irregularStates = new ArrayList<>();
+    int replacedByteCount;
     long lastWriteMillis;
   }
 
@@ -61,6 +67,7 @@ public final class StateHistory {
   private long firstRecord;
   private long nextRecord;
   private int irregularStateCount;
+  private long replacedByteCount;
 
   /** Call it before each {@link #addStep}, and after the creation of {@code entry}. */
   public void markWatermark(ShardReplica shard, ReplicaEntry entry, boolean isCreation) {
@@ -127,6 +134,9 @@ public final class StateHistory {
       page.records.writeUnsigned((long) page.irregularStates.size() << 1);
       page.irregularStates.add(previous);
       irregularStateCount++;
+      int byteCount = countReplacedBytes(previous.attributes(), state.attributes());
+      page.replacedByteCount += byteCount;
+      replacedByteCount += byteCount;
     }
     page.lastWriteMillis = nowMillis;
     entry.lastHistoryRecord = nextRecord;
@@ -135,14 +145,22 @@ public final class StateHistory {
         (length > PAGE_BYTES - MAX_RECORD_BYTES ? PAGE_BYTES : length) - nextRecord % PAGE_BYTES;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  private static int countReplacedBytes(Attributes previous, Attributes next) {
+    return previous.facts() == next.facts() ? 0 : TrackWeight.computeCopyBytes(previous);
+  }
+
   /** Discards the full pages that are past retention, and makes room for one more page. */
   private void discardOldPages(long nowMillis) {
     while (firstRecord + PAGE_BYTES <= nextRecord
         && (nextRecord - firstRecord == (long) MAX_PAGE_COUNT * PAGE_BYTES
             || irregularStateCount > MAX_IRREGULAR_STATE_COUNT
+            || replacedByteCount > MAX_REPLACED_BYTES
             || getPage(firstRecord).lastWriteMillis < nowMillis - RETENTION_MILLIS)) {
       Page page = getPage(firstRecord);
       irregularStateCount -= page.irregularStates.size();
+      replacedByteCount -= page.replacedByteCount;
+      page.replacedByteCount = 0;
       page.irregularStates.clear();
       page.records.clear();
       sparePage = page;

@@ -6,9 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.track.TrackWeight;
 
 class StateHistoryTest {
   private final StateHistory history = new StateHistory();
@@ -75,6 +78,20 @@ class StateHistoryTest {
     }
 
     assertThat(findState(1)).isEqualTo(createState(1, 1, 0));
+  }
+
+  @Test
+  void excessOfReplacedAttributesDiscardsTheOldestSteps() {
+    int lastVersion = StateHistory.MAX_IRREGULAR_STATE_COUNT;
+    for (int version = 2; version <= lastVersion; version++) {
+      Attributes amended =
+          new Attributes(Domain.LAND, Affiliation.FRIEND, "label" + version, null, "amended");
+      applyState(createState(version, 1, 0).withAttributes(amended), 0);
+    }
+
+    int maxCount =
+        StateHistory.MAX_REPLACED_BYTES / TrackWeight.computeCopyBytes(entry.getAttributes());
+    assertThat(getVersions()).hasSizeBetween(maxCount - 2_000, maxCount + 2_000);
   }
 
   @Test
