@@ -8,6 +8,9 @@
 
 **Fix.** The cancelled entries among the last 10,000 finished ones are in `outbox.cancelled`, which is written before the outbox. It is a second file, so that 0.4.0 finds only the lines that it knows.
 
-**Test.** `OutboxApiTest.cancelledEntryStaysCancelledAcrossRestarts`.
+An independent test of the operator's tools noted that an old data directory also brings a cancelled entry back. The list therefore has a copy beside `post.toml`, `NAME.cancelled`, and outranks
+the outbox. That does not help if that directory is read-only, or is restored too.
 
-**Cost.** A cancellation takes a second synced write.
+**Tests.** `OutboxApiTest.cancelledEntryStaysCancelledAcrossRestarts` and `cancelledEntryStaysCancelledAfterARestoreOfTheDataDirectory`.
+
+**Cost.** A cancellation takes two more synced writes. One that has failed on a full disk can take effect at the next start.

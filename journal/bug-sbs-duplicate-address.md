@@ -7,7 +7,7 @@
 **Cause.** The address is the only id of an SBS line.
 
 **Fix.** `SbsAddress` keeps an address's runs of positions of which each is reachable from the previous one. A run of three becomes `sbs:ADDRESS-2` if the first aircraft
-is still heard, or is in distress with at least two positions. (With one, an independent test of the fix, OU2, split an aircraft whose first position was wrong.) Otherwise it is a relocation, as before. A line with a position belongs to that aircraft, with its squawk and flags.
+is still heard, or is in distress with at least two positions. (With one, an independent test of the fix, OU2, split an aircraft whose first position was wrong, and OU16 did so with a second receiver's copy, which no longer counts.) Otherwise it is a relocation, as before. A line with a position belongs to that aircraft, with its squawk and flags.
 
 **What cannot be decided.** A line without a position is the same bytes from either aircraft:
 

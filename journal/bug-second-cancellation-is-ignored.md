@@ -1,4 +1,4 @@
-# `b-a-o-can` did not end another sender's warning after an own alert (CN11, OU1)
+# `b-a-o-can` did not end another sender's warning after an own alert (CN11, OU1, OU15)
 
 **Found by** an independent test of the clients and connectors.
 
@@ -6,11 +6,10 @@
 
 **Cause.** The decoder never forgot the kinds that a sender had raised.
 
-**Fix.** A sender's first cancellation after its alert concerns its own alerts, and so does each copy, which states the same time. A later one ends the shown warning, unless the picture
-still has an alert of that sender.
+**Fix.** A sender's first cancellation after its alert concerns its own alerts, and so do its repetitions. One ends the shown warning only if that was stated since the sender's previous cancellation.
 
 **What failed.** The first fix forgot the kinds once the picture showed only other senders' alerts. An independent test of that fix (OU1) found that this is the state after the first of
-two copies, so the second ended another source's breach.
+two copies, so the second ended another source's breach. The second fix took only an equal stated time for a repetition (OU15).
 
 **Test.** `CotCancellationTest`.
 

@@ -77,6 +77,7 @@ final class SimulatedServer implements PostHandle, PostListener {
     outbox =
         new Outbox(
             directory.resolve(Outbox.FILE_NAME),
+            directory.resolve("kestrel.cancelled"),
             settings,
             recorder,
             contacts,

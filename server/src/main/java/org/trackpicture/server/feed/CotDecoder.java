@@ -314,8 +314,9 @@ final class CotDecoder extends FeedDecoder {
   }
 
   /**
-   * A sender's first cancellation after its alert, and each copy of that, concerns its own alerts,
-   * even if they have ended in another way. For a later one, this returns none.
+   * A sender's first cancellation after its alert, and each repetition of that, concerns its own
+   * alerts, even if they have ended in another way. This returns none if another alert was raised
+   * since.
    */
   private Set<AlertKind> findRaisedKinds(SenderTrack key, long timeMillis, FeedSink sink) {
     Set<AlertKind> liveKinds = sink.findOwnAlertKinds(key.trackId());
@@ -323,9 +324,11 @@ final class CotDecoder extends FeedDecoder {
       return liveKinds;
     }
     RaisedAlerts raised = raisedAlerts.computeIfAbsent(key, unused -> new RaisedAlerts());
-    if (raised.cancelledAtMillis == 0) {
-      raised.cancelledAtMillis = timeMillis;
-    } else if (timeMillis > raised.cancelledAtMillis && liveKinds.isEmpty()) {
+    long previousMillis = raised.cancelledAtMillis;
+    raised.cancelledAtMillis = Math.max(previousMillis, timeMillis);
+    if (previousMillis != 0
+        && liveKinds.isEmpty()
+        && sink.showsAlertBetween(key.trackId(), previousMillis, timeMillis)) {
       return liveKinds;
     }
     raised.kinds.addAll(liveKinds);

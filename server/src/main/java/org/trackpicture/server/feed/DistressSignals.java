@@ -37,7 +37,7 @@ public final class DistressSignals {
   private static final long MIN_RETRY_MILLIS = 1_000;
 
   /** The copies of one message through several receivers arrive within this time. */
-  private static final long COPY_SPREAD_MILLIS = 5_000;
+  static final long COPY_SPREAD_MILLIS = 5_000;
 
   /** After this silence, the end of a signal can have reached the picture another way. */
   private static final long MAX_SILENCE_MILLIS = 120_000;

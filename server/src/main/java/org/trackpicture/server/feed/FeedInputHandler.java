@@ -247,6 +247,13 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   @Override
+  public boolean showsAlertBetween(String trackId, long afterMillis, long untilMillis) {
+    TrackState track = findAlertedTrack(trackId);
+    long statedAtMillis = track == null ? 0 : track.attributes().alerts().get(0).statedAtMillis();
+    return afterMillis < statedAtMillis && statedAtMillis <= untilMillis;
+  }
+
+  @Override
   public String getSenderName(String trackId, String connection) {
     return resolveSource(trackId, Description.NONE);
   }

@@ -34,6 +34,11 @@ public interface FeedSink extends DistressSignals.Output {
     return false;
   }
 
+  /** Returns whether the most severe alert that the picture shows was stated in this period. */
+  default boolean showsAlertBetween(String trackId, long afterMillis, long untilMillis) {
+    return false;
+  }
+
   /** Returns the sender's name for {@code trackId}, which outlasts its {@code connection}. */
   default String getSenderName(String trackId, String connection) {
     return connection;

@@ -107,8 +107,14 @@ final class SbsAddress {
       }
       aircraft.add(sender);
     }
+    boolean canBeCopy =
+        sender.positionCount > 0
+            && position.latitude() == sender.position.latitude()
+            && position.longitude() == sender.position.longitude()
+            && Math.abs(position.timeMillis() - sender.firstMillis)
+                < DistressSignals.COPY_SPREAD_MILLIS;
     sender.position = position;
-    sender.positionCount = Math.min(sender.positionCount + 1, CONFIRMATION_COUNT);
+    sender.positionCount = Math.min(sender.positionCount + (canBeCopy ? 0 : 1), CONFIRMATION_COUNT);
     sender.isDisplaced = false;
     Aircraft holder = findHolder();
     if (holder == null || holder == sender || !getTrackId(sender).equals(addressId)) {

@@ -60,10 +60,7 @@ public final class Outbox implements AutoCloseable {
   private static final int TASK_QUEUE_CAPACITY = 4_096;
 
   private final OutboxFile file;
-
-  /** An owner recognizes the repetition of a saved entry, but only this post that of these. */
-  private final OutboxFile cancelledFile;
-
+  private final CancelledEntries cancelledEntries;
   private final ClusterSettings settings;
   private final PostHandle post;
   private final LocalContacts contacts;
@@ -88,14 +85,16 @@ public final class Outbox implements AutoCloseable {
   // Only the outbox's thread uses these.
   private final Map<Long, OutboxEntry> finishedEntriesByOperationId = new LruMap<>(MAX_ENTRY_COUNT);
   private final Map<String, TrackEntries> entriesById = new HashMap<>();
-  private Set<Long> storedCancelledIds = Set.of();
   private Set<String> sentIds = Set.of();
   private boolean isFileOutdated;
   private CompletableFuture<?> attempt = CompletableFuture.completedFuture(true);
 
-  /** Reads {@code path} and starts the attempts. */
+  /**
+   * Reads {@code path} and starts the attempts. {@code cancelledCopyPath} is outside its directory.
+   */
   public Outbox(
       Path path,
+      Path cancelledCopyPath,
       ClusterSettings settings,
       PostHandle post,
       LocalContacts contacts,
@@ -108,9 +107,18 @@ public final class Outbox implements AutoCloseable {
     this.retries = retries;
     this.accessControl = accessControl;
     file = new OutboxFile(path);
-    cancelledFile = new OutboxFile(path.resolveSibling(path.getFileName() + ".cancelled"));
-    file.readEntries().forEach(this::publishEntries);
-    restoreCancelledEntries();
+    cancelledEntries =
+        new CancelledEntries(
+            path.resolveSibling(path.getFileName() + ".cancelled"), cancelledCopyPath);
+    cancelledEntries
+        .readEntries()
+        .forEach(entry -> finishedEntriesByOperationId.put(entry.operationId(), entry));
+    // A restored data directory can still have an entry that was cancelled since.
+    for (TrackEntries track : file.readEntries()) {
+      publishEntries(
+          track.mapEntries(
+              entry -> finishedEntriesByOperationId.getOrDefault(entry.operationId(), entry)));
+    }
     entriesById.values().forEach(track -> showEntries(track.getPendingEntries()));
     publishWaitingEntries();
     timer = new PeriodicTask("outbox-timer", ATTEMPT_INTERVAL_MILLIS, this::submitEntries);
@@ -207,19 +215,6 @@ public final class Outbox implements AutoCloseable {
       executor.awaitTermination(2, TimeUnit.SECONDS);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
-    }
-  }
-
-  /** An entry that is still listed has had a cancellation that failed. */
-  private void restoreCancelledEntries() throws IOException {
-    List<OutboxEntry> entries =
-        cancelledFile.readEntries().stream().flatMap(track -> track.entries().stream()).toList();
-    storedCancelledIds = entries.stream().map(OutboxEntry::operationId).collect(Collectors.toSet());
-    for (OutboxEntry entry : entries) {
-      TrackEntries held = entriesById.get(entry.trackId());
-      if (held == null || !held.containsOperation(entry.operationId())) {
-        finishedEntriesByOperationId.put(entry.operationId(), entry);
-      }
     }
   }
 
@@ -433,19 +428,12 @@ public final class Outbox implements AutoCloseable {
   }
 
   private void writeCancelledEntries(Collection<TrackEntries> tracks) throws IOException {
-    List<OutboxEntry> entries =
+    cancelledEntries.writeEntries(
         Stream.concat(
                 finishedEntriesByOperationId.values().stream(),
                 tracks.stream().flatMap(track -> track.entries().stream()))
             .filter(entry -> entry.status() == Status.CANCELLED)
-            .toList();
-    Set<Long> operationIds =
-        entries.stream().map(OutboxEntry::operationId).collect(Collectors.toSet());
-    if (!operationIds.equals(storedCancelledIds)) {
-      cancelledFile.writeEntries(
-          entries.stream().map(entry -> new TrackEntries(List.of(entry))).toList());
-      storedCancelledIds = operationIds;
-    }
+            .toList());
   }
 
   private OutboxEntry markIfSent(OutboxEntry entry) {

@@ -149,6 +149,10 @@ public record PostConfig(
     return rosterCopyFile.resolveSibling(getName() + ".position");
   }
 
+  Path getCancelledCopyFile() {
+    return rosterCopyFile.resolveSibling(getName() + ".cancelled");
+  }
+
   FeedSettings createFeedSettings() {
     return new FeedSettings(
         cluster,

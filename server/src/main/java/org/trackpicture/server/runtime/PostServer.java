@@ -152,6 +152,7 @@ public final class PostServer implements AutoCloseable {
           registerComponent(
               new Outbox(
                   config.dataDirectory().resolve(Outbox.FILE_NAME),
+                  config.getCancelledCopyFile(),
                   settings,
                   post,
                   contacts,

@@ -140,6 +140,7 @@ abstract class ApiFixture {
     outbox =
         new Outbox(
             directory.resolve(Outbox.FILE_NAME),
+            directory.resolve("kestrel.cancelled"),
             FakePost.SETTINGS,
             recorder,
             post.fanOut.getLocalContacts(),

@@ -197,6 +197,20 @@ class OutboxApiTest extends ApiFixture {
   }
 
   @Test
+  void cancelledEntryStaysCancelledAfterARestoreOfTheDataDirectory() throws Exception {
+    addEntry(BODY, 0);
+    Path file = directory.resolve(Outbox.FILE_NAME);
+    byte[] backup = Files.readAllBytes(file);
+    sendRequest("DELETE", PATH, "");
+    outbox.close();
+    Files.write(file, backup);
+    Files.delete(directory.resolve(Outbox.FILE_NAME + ".cancelled"));
+    restartServer();
+
+    assertThat(outbox.getEntries()).isEmpty();
+  }
+
+  @Test
   void cancellationEndsTheEntrysAlertButNotASensorsContact() throws Exception {
     addEntry("{\"lat\":54,\"lon\":18,\"cot_type\":\"b-a-o-tbl\"}", -9_000);
     assertThat(listContactIds()).hasSize(1);
@@ -589,6 +603,7 @@ class OutboxApiTest extends ApiFixture {
     // Another post has no file with the cancellation.
     outbox.close();
     Files.delete(directory.resolve(Outbox.FILE_NAME + ".cancelled"));
+    Files.delete(directory.resolve("kestrel.cancelled"));
     restartServer();
 
     assertThat(getStatusName(sendRequest("PUT", PATH, BODY, "Idempotency-Key", "a")))

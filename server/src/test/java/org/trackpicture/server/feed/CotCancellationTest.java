@@ -10,6 +10,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.server.access.Role;
@@ -59,13 +61,14 @@ class CotCancellationTest {
     assertThat(getKinds()).containsExactly(AlertKind.EMERGENCY);
   }
 
-  @Test
-  void lateCopyOfACancellationLeavesAnotherSendersBreach() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 13})
+  void repeatedCancellationLeavesAnotherSendersBreach(int statedSecond) {
     sendEvent("fence", "b-a-g", 1);
     sendEvent("device", "b-a-o-tbl", 2);
     sendEvent("device", "b-a-o-can", 3);
     sendEvent("fence", "a-f-G", 12);
-    sendEvent("device", "b-a-o-can", 3);
+    sendEvent("device", "b-a-o-can", statedSecond);
 
     assertThat(getKinds()).containsExactly(AlertKind.BREACH);
   }

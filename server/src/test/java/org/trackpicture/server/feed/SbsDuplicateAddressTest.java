@@ -127,9 +127,12 @@ class SbsDuplicateAddressTest {
     assertThat(feeds.getTrack(SECOND_ID)).isNull();
   }
 
-  @Test
-  void oneWrongFirstPositionDoesNotSplitAnAircraftInDistress() {
-    sendSeconds(1, "7700", null);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void oneWrongFirstPositionDoesNotSplitAnAircraftInDistress(int receiverCount) {
+    for (int index = 0; index < receiverCount; index++) {
+      sendLine("MSG,3,1,1,A1,1,2027/01/15,08:00:00.00" + index + ",,,,9000,,,54,18,,7700,,,,0");
+    }
     sendSeconds(5, null, "7700");
     sendSeconds(1, null, "1200");
 
