@@ -19,6 +19,9 @@ primary by the merge's key. The amendments that a reuse has ended are stored too
 **What failed.** Naming a dropped primary covered only a drop. Naming a reused alias passed on the amendment of a still earlier object, if the id was reused both before and
 after the merge within one outage. The exporter's owner therefore stores when the ended object began (`Drop.formerStartMillis`).
 
+Seed 20 of `FederationModelTest` then showed a lost emergency. A feed's reuse had passed it to the primary, and the reused id was dropped with its copy marked as ended, which the importer took for
+its own decision. Across a reuse, only local removals now end an alert.
+
 **Tests.** `FederatedReuseTest`, from `separatedAliasKeepsTheAmendmentOfAPrimaryThatIsNoLongerShared` on.
 
 **Costs.** See the design. Under cluster version 7 only the importing gateway's memory has the record.

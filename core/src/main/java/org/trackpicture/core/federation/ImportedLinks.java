@@ -47,7 +47,12 @@ record ImportedLinks(
         for (String otherId : findOtherIds(trackId, link, key)) {
           TrackFacts other = findFacts.apply(otherId);
           decisions = decisions.mergeAmendments(readDecisions(link, otherId, other));
-          facts = endAlerts(facts, other);
+          facts =
+              endAlerts(
+                  facts,
+                  link.state() == State.REUSED || (link.isAlias() && !link.isActive())
+                      ? removeEndMarks(other)
+                      : other);
         }
         Merge merge =
             held.merges().stream()
@@ -135,6 +140,12 @@ record ImportedLinks(
 
   private static Origin selectLater(Origin stated, Origin inherited) {
     return stated.decidedAtMillis() > inherited.decidedAtMillis() ? stated : Origin.NONE;
+  }
+
+  /** A feed's reuse passes an alert to the other id, and marks it as ended under the reused one. */
+  private static TrackFacts removeEndMarks(TrackFacts facts) {
+    return facts.withEvents(
+        facts.events().stream().map(event -> event.withUntil(event.untilMillis(), false)).toList());
   }
 
   /** The owner shortens the validity of an ended alert by 1 ms, to keep that reversible. */

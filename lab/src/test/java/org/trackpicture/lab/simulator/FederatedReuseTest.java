@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackFilter;
 
@@ -194,6 +195,29 @@ class FederatedReuseTest extends FederatedClusters {
 
     assertImportAffiliation(otherId, isReusedBeforeMerge ? Affiliation.FRIEND : HOSTILE);
     assertImportAffiliation(reusedId, Affiliation.FRIEND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"q, p", "p, q"})
+  void emergencyThatAFeedsReuseHasPassedOnOutlastsTheDropOfTheReusedId(
+      String reusedId, String heirId) {
+    createImports(false);
+    saveReport(alpha, reusedId, 0.01, EMERGENCY);
+    mergeTracks(alpha, "q", "p");
+    scheduler.runForMillis(11_000);
+    Request.Report start =
+        workload
+            .createReport(alpha, reusedId, true, FRIEND)
+            .withQuality(Quality.NONE.withNewTrack());
+    saveRequest(
+        alpha, new Receipt(Receipt.Channel.COT, scheduler.getTrueWallMillis()).stampRequest(start));
+    scheduler.runForMillis(3_000);
+
+    saveRequest(alpha, workload.createWithdrawal(reusedId, true));
+    scheduler.runForMillis(15_000);
+
+    assertThat(showsAlert(alpha, heirId)).as("the origin's alert").isTrue();
+    assertThat(showsAlert(bravo, "alpha:" + heirId)).as("the import's alert").isTrue();
   }
 
   @Test
