@@ -43,6 +43,24 @@ class PacingTest {
   }
 
   @Test
+  void backgroundTransferKeepsATenthOfAFullUplink() {
+    TestNetwork network = new TestNetwork(1, SATELLITE, SATELLITE, SATELLITE);
+    Node donor = network.getNode(0);
+    Runnable load =
+        () -> {
+          donor.fillCapacity(1);
+          if (donor.links.canSendBackground()) {
+            donor.sendMessage(2, Channel.PICTURE, 16_000);
+            donor.links.recordBackgroundBytes(16_000);
+          }
+        };
+    network.runFor(5_000, load);
+
+    assertThat(measureGoodputKbps(network, network.getNode(2), 5_000, load))
+        .isGreaterThan(SATELLITE.kbps() / 10.0);
+  }
+
+  @Test
   void smallLogMessagesPassThePictureInASmallShareOfARadio() {
     int senderCount = 12;
     TestNetwork network =

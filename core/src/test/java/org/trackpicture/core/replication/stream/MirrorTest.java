@@ -107,6 +107,20 @@ class MirrorTest {
   }
 
   @Test
+  void newRelayWaitsThreeSecondsForTheSurvivingBackup() {
+    relay.isRunning = false;
+    // The surviving backup keeps its place in the ranking, behind every other candidate.
+    secondBackup.linkDelayMillis = 300;
+    cluster.cutPaths.add(Set.of(backup.id, secondBackup.id));
+    cluster.runUntil(() -> radio.dissemination.getRelayId() == backup.id, 2_000);
+    cluster.runFor(2_900);
+    cluster.cutPaths.clear();
+    cluster.runFor(5_000);
+
+    assertThat(backup.getCount("picture_mirrors_donated")).isZero();
+  }
+
+  @Test
   void backupSendsTheRecordsThatTheRadioLacks() {
     cluster.cutPaths.add(Set.of(relay.id, radio.id));
 
