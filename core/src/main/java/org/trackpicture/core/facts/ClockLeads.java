@@ -36,6 +36,7 @@ public final class ClockLeads {
   private final Map<String, Long> leadMillisBySource = new HashMap<>();
 
   private long measuredSinceMillis = Long.MAX_VALUE;
+  private long lastRequestMillis;
 
   public ClockLeads(Precision precision) {
     this.precision = precision;
@@ -43,6 +44,7 @@ public final class ClockLeads {
 
   public void addRequest(Request request, long nowMillis) {
     measuredSinceMillis = Math.min(measuredSinceMillis, nowMillis);
+    lastRequestMillis = nowMillis;
     if (request instanceof Request.Report report) {
       if (!report.quality().isUndated()) {
         addDelay(report.source(), nowMillis - report.getTimeMillis(precision), nowMillis);
@@ -94,8 +96,15 @@ public final class ClockLeads {
     return findDelay(withdrawal) != null;
   }
 
-  /** Returns by how much the clock of {@code withdrawal} is measured to be slow, at most, or 0. */
-  public long getSlownessMillis(Request.Withdrawal withdrawal) {
+  /**
+   * Returns by how much the clock of {@code submitted} is measured to be slow, at most, or 0. An
+   * API request gets its receipt only when it is forwarded.
+   */
+  public long getSlownessMillis(Request.Withdrawal submitted) {
+    Request.Withdrawal withdrawal =
+        submitted.receipt().timeMillis() != 0
+            ? submitted
+            : submitted.withReceipt(new Receipt(Receipt.Channel.API, lastRequestMillis));
     return knowsClock(withdrawal)
         ? Math.max(0, getMaxDecidedMillis(withdrawal) - withdrawal.getDecidedAtMillis())
         : 0;

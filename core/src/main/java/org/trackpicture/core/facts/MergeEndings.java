@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.MergeState.Phase;
 import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -66,6 +67,24 @@ final class MergeEndings {
   static TrackFacts endMerges(TrackFacts facts, Predicate<MergeState> filter) {
     TrackFacts complete = IdPositions.storeLatestPositions(SharedDecisions.copyToAliases(facts));
     return advanceMerges(complete, Phase.SEPARATING, filter);
+  }
+
+  /**
+   * Gives each merge that the primary has ended by itself the time of that end. Its alias can learn
+   * of it much later, and what is decided meanwhile no longer concerns the alias.
+   */
+  static TrackFacts dateEndings(TrackFacts before, TrackFacts facts, long nowMillis) {
+    TrackFacts dated = facts;
+    for (MergeState earlier : before.merges()) {
+      MergeState merge = earlier.isActive() ? MergedFacts.findCopy(facts, earlier) : null;
+      if (merge != null
+          && merge.phase() == Phase.SEPARATING
+          && !merge.aliasId().isEmpty()
+          && merge.origin().equals(earlier.origin())) {
+        dated = dated.joinMerge(merge.withOrigin(new Origin(merge.origin().operator(), nowMillis)));
+      }
+    }
+    return dated;
   }
 
   static TrackFacts advanceMerges(TrackFacts facts, Phase phase, Predicate<MergeState> filter) {

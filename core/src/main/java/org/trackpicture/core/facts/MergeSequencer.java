@@ -100,7 +100,9 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
       Request.MergeStep step, TrackState held, TrackFacts heldFacts, long nowMillis) {
     TrackFacts facts = heldFacts;
     if (step.merge().primaryId().equals(MergedFacts.findPrimaryId(heldFacts))
-        && !step.merge().holdsFacts()) {
+        && !step.merge().holdsFacts()
+        && step.merge().getEndMillis(Objects.requireNonNull(MergedFacts.findActiveMerge(heldFacts)))
+            == 0) {
       // The origin outranks each merge that was decided about the former merged track.
       MergeState merge = step.merge();
       facts =
@@ -147,7 +149,7 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
     return copy.phase() == MergeState.Phase.SEPARATING
         && ended.phase() == MergeState.Phase.SEPARATING
         && copy.startedAtMillis() == ended.startedAtMillis()
-        && copy.isAutomatic()
+        && copy.origin().operator().isEmpty()
         && !ended.isSeparatedByOperator()
         && !held.dropped()
         && IdReuse.getEndedAtMillis(facts, copy.primaryId()) < copy.startedAtMillis();
@@ -159,6 +161,10 @@ record MergeSequencer(ClusterSettings settings, Admission admission, VersionWrit
     MergeState merge = step.merge();
     MergeState copy = MergedFacts.findCopy(heldFacts, merge);
     TrackFacts facts = heldFacts;
+    if (copy != null && copy.hidesReuse(merge)) {
+      copy = copy.withOrigin(Origin.NONE);
+      facts = MergedFacts.replaceMerge(facts, copy);
+    }
     if (copy != null && copy.isActive() && !merge.isActive()) {
       facts =
           merge.isSeparatedByOperator()

@@ -92,7 +92,20 @@ public record MergeState(
 
   /** Returns whether joining {@code other}, a copy of the same merge, would change nothing. */
   public boolean includesMerge(MergeState other) {
-    return joinMerge(other).equals(this);
+    return joinMerge(other).equals(this) && !hidesReuse(other);
+  }
+
+  /**
+   * Returns whether the primary has ended this automatic merge only after the reuse with which the
+   * alias has ended {@code other}. The reuse can then be what has contradicted the merge.
+   */
+  boolean hidesReuse(MergeState other) {
+    return phase == Phase.SEPARATING
+        && other.phase == Phase.SEPARATING
+        && startedAtMillis == other.startedAtMillis
+        && !other.isSeparatedByOperator
+        && origin.operator().isEmpty()
+        && origin.isAfter(other.origin);
   }
 
   MergeState joinMerge(MergeState other) {
@@ -124,6 +137,28 @@ public record MergeState(
         isSeparatedByOperator,
         primaryPosition,
         aliasPosition);
+  }
+
+  public MergeState withOrigin(Origin newOrigin) {
+    return new MergeState(
+        aliasId,
+        primaryId,
+        startedAtMillis,
+        phase,
+        newOrigin,
+        isSeparatedByOperator,
+        primaryPosition,
+        aliasPosition);
+  }
+
+  /** Returns when the primary of this copy has ended the alias's active merge {@code own}, or 0. */
+  public long getEndMillis(MergeState own) {
+    return own.isActive()
+            && !isActive()
+            && startedAtMillis == own.startedAtMillis
+            && origin.decidedAtMillis() > own.origin.decidedAtMillis()
+        ? origin.decidedAtMillis()
+        : 0;
   }
 
   MergeState withPositions(@Nullable Position ofPrimary, @Nullable Position ofAlias) {

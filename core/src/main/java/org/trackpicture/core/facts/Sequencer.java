@@ -84,6 +84,7 @@ public final class Sequencer {
 
   /** Returns the result that holds once the log is saved, with a {@code savedAtMillis} of 0. */
   public Result sequenceRequest(Request request, long clusterTimeMillis) {
+    versions.nowMillis = clusterTimeMillis;
     admission.clockLeads.addRequest(request, clusterTimeMillis);
     TrackState held = log.getTrack(request.trackId());
     if (held != null && settings.isPrematureExpiry(held, clusterTimeMillis)) {
@@ -508,6 +509,7 @@ public final class Sequencer {
    */
   public boolean expireTracks(long clusterTimeMillis, ExpiryTime expiryTime) {
     memberState.evictKeys(clusterTimeMillis);
+    versions.nowMillis = clusterTimeMillis;
     return expiry.expireTracks(clusterTimeMillis, expiryTime);
   }
 

@@ -17,6 +17,9 @@ final class VersionWriter {
   private final int ownerId;
   int epoch;
 
+  /** The cluster time of the present request, or of the check for expired tracks. */
+  long nowMillis;
+
   VersionWriter(
       ClusterSettings settings,
       PendingBatch batch,
@@ -78,6 +81,7 @@ final class VersionWriter {
     if (admission.isLegacy()) {
       facts = LegacyRules.convertFacts(held == null ? facts : LegacyRules.keepTime(facts, held));
     } else {
+      facts = MergeEndings.dateEndings(before, facts, nowMillis);
       facts = FederatedFacts.addOrderMark(FormerMerges.addRecords(before, facts, settings));
     }
     return FactLimits.limitFacts(facts, settings);

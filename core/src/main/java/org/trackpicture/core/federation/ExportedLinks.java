@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.Drop;
 import org.trackpicture.core.facts.FederatedFacts;
 import org.trackpicture.core.facts.FormerMerges;
@@ -66,7 +67,8 @@ record ExportedLinks(
         !merge.isSeparatedByOperator()
             && !FormerMerges.isRecord(merge)
             && merge.startedAtMillis() <= reusedAtMillis
-            && reusedAtMillis <= endMillis;
+            // The new object's sensor can have a leading clock.
+            && reusedAtMillis <= endMillis + ClusterSettings.MAX_FUTURE_MILLIS;
     return new MergeLink(
         getExportedId(findPrimary.apply(primaryId)),
         false,

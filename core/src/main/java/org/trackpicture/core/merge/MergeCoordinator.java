@@ -20,6 +20,7 @@ import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Kinematics;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -204,9 +205,11 @@ public final class MergeCoordinator {
       if (MergedFacts.isSeparating(primary.attributes().facts().explicitFacts())) {
         return null;
       }
+      long endMillis = copy.getEndMillis(merge);
+      MergeState ended = endMillis == 0 ? merge : merge.withOrigin(new Origin("", endMillis));
       return new Request.MergeStep(
           alias.id(),
-          merge.withStart(copy.startedAtMillis(), Phase.SEPARATED),
+          ended.withStart(copy.startedAtMillis(), Phase.SEPARATED),
           copy.phase() == Phase.SEPARATED
               ? expireAlerts(alias.id(), merge)
               : MergedFacts.extractAliasFacts(primary, alias.id(), settings));

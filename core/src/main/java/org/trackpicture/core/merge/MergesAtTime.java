@@ -70,6 +70,10 @@ final class MergesAtTime {
         || !FormerMerges.wasMergedAt(facts, own, maxMillis)) {
       return FormerMerges.hasRecord(facts, copy.primaryId(), timeMillis, maxMillis);
     }
+    long endMillis = copy.getEndMillis(own);
+    if (endMillis != 0 && endMillis <= maxMillis) {
+      return false;
+    }
     if (own.isActive()) {
       primaryIdsByAlias.put(copy.aliasId(), copy.primaryId());
       isChanging |= !copy.isActive() && copy.startedAtMillis() >= own.startedAtMillis();

@@ -931,9 +931,31 @@ class MergedIdsTest {
         Request.Withdrawal.createCancellation(
             primaryId, own.source(), getTimeMillis() - 6_000, AlertKind.EMERGENCY);
 
-    submitRequest(new Receipt(Receipt.Channel.API, getTimeMillis()).stampRequest(cancellation));
+    submitRequest(cancellation);
 
     assertThat(getAttributes(aliasId).isAlert()).isEqualTo(slowMillis > 0);
+  }
+
+  @Test
+  void decisionAboutAReusedPrimaryLeavesAnAliasThatLearnsOfTheReuseLater() {
+    aliasId = addId(script.workload.getTrackId(3, 100));
+    reportBoth(AIRCRAFT);
+    mergeTracks();
+    script.runForMillis(2_000);
+    Machine primaryOwner = cluster.getMachine(cluster.getGrant(1).owner().postId());
+    primaryOwner
+        .getProcess()
+        .submitRequests(
+            List.of(createReport(primaryId, AIRCRAFT).withQuality(Quality.NONE.withNewTrack())),
+            results -> {});
+    script.runForMillis(150);
+
+    assertThat(submitAt(primaryOwner, createAmendment(primaryId, "BANDIT")))
+        .isInstanceOf(Result.Saved.class);
+
+    assertSeparated();
+    assertThat(getAttributes(primaryId).operatorLabel()).isEqualTo("BANDIT");
+    assertThat(getAttributes(aliasId).operatorLabel()).isNull();
   }
 
   private Request.Report createSkewedReport(String trackId, long leadMillis) {
