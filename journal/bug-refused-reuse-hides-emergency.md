@@ -1,4 +1,4 @@
-# A refused `new_track` hid an emergency (CN1)
+# A refused `new_track` hid an emergency (CN1, OU17)
 
 **Found by** an independent test of the clients and connectors.
 
@@ -7,8 +7,9 @@ so the contact outlasted the outage.
 
 **Cause.** The local admission applied the reuse as an owner does, and marked the id's saved and unsaved alerts as ended.
 
-**Fix.** A contact takes a client's reuse as it takes a feed's, which ends no alert. Filtering the ended copies in `ContactView` was rejected, because an unsaved alert would still have ended.
+**Fix.** A contact ignores a client's `new_track`. The first fix took it as a feed's, which ends no alert. An independent test of that (OU17) then saw the alert without its marking, its
+exercise flag and the officer's amendment.
 
 **Test.** `LocalLayerApiTest.refusedReuseOfAnIdEndsNoAlert`.
 
-**Cost.** The contact shows the earlier object's alert at the new position.
+**Cost.** A refused new object has the earlier one's values in the contact, and a distant one needs three reports to be shown.

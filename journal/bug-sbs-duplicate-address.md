@@ -14,7 +14,7 @@ is still heard, or is in distress with at least two positions. (With one, an ind
 | One history | The other | What is shown |
 | --- | --- | --- |
 | The first squawks 7700, and the second 1200. | The reverse | An uncertain emergency on both. It stays certain, on the first alone, if that had sent it for 15 s before the second's first position. |
-| The first has changed to 1200. | Only the second's 1200 is still heard. | The emergency stays. It becomes uncertain once a denial follows its last signal by 15 s, and ends with the first denial after the second has been gone for two minutes. |
+| The first has changed to 1200. | Only the second's 1200 is still heard. | The emergency stays. It becomes uncertain once a denial follows its last signal by 15 s, and ends with the first denial after the second has been gone for two minutes, or for 30 if it has the emergency too. |
 | The first is SWR12, and the second DLH4. | The reverse | Both have the label `DLH4/SWR12`, and no velocity. |
 
 The mark is the existing `order_uncertain`, which every interface shows. The feed obtains it with a cancellation of its own alerts that is stated 1 ms before the alert. A remark

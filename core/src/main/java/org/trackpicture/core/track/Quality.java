@@ -108,6 +108,10 @@ public record Quality(
     return withFeedValues(cachedLabelMillis, true);
   }
 
+  public Quality withoutNewTrack() {
+    return withFeedValues(cachedLabelMillis, false);
+  }
+
   public Quality withCachedLabel(long namedAtMillis) {
     return withFeedValues(namedAtMillis, startsTrack);
   }

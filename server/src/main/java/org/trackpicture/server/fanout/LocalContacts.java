@@ -28,7 +28,6 @@ import org.trackpicture.core.facts.TrackVersions;
 import org.trackpicture.core.merge.AliasRequests;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.post.UnsavedFactsExchange;
-import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -434,7 +433,7 @@ public final class LocalContacts {
       // The drop of a saved track has an effect only once it is saved.
       return null;
     }
-    Request request = AliasRequests.moveRequest(preserveAlerts(stated), view.trackId());
+    Request request = AliasRequests.moveRequest(removeClientReuse(stated), view.trackId());
     TrackFacts shownFacts = view.joinSavedFacts(context);
     TrackState shown =
         view.members().isEmpty()
@@ -458,12 +457,12 @@ public final class LocalContacts {
     return changed.factsBySenderId().equals(held.factsBySenderId()) ? null : changed;
   }
 
-  /** Nobody retries a client's unsaved reuse of an id, so like a feed's it ends no alert. */
-  private static Request preserveAlerts(Request request) {
+  /** Nobody retries a client's unsaved reuse of an id, so it ends nothing. */
+  private static Request removeClientReuse(Request request) {
     return request instanceof Request.Report report
             && report.quality().startsTrack()
             && !report.receipt().isFromFeed()
-        ? report.withReceipt(new Receipt(Receipt.Channel.FEED, report.receipt().timeMillis()))
+        ? report.withQuality(report.quality().withoutNewTrack())
         : request;
   }
 

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -337,8 +338,14 @@ public final class RetryQueue implements AutoCloseable {
                     later ->
                         later.sequenceNumber > pending.sequenceNumber
                             && later.clientId.equals(pending.clientId)
-                            && later.isEvent()
-                            && !later.isAlert()));
+                            && canEndAlert(later, (Request.Report) pending.request)));
+  }
+
+  private static boolean canEndAlert(PendingRequest removal, Request.Report alert) {
+    AlertKind kind = AlertKind.fromCotType(Objects.requireNonNull(alert.description().cotType()));
+    return removal.request instanceof Request.Withdrawal withdrawal
+        ? withdrawal.alertKind() == null || withdrawal.alertKind() == kind
+        : removal.request instanceof Request.Drop;
   }
 
   /** An event with a wrong time of receipt would outlast its saved cancellation in the contact. */

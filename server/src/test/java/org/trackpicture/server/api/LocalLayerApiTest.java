@@ -225,11 +225,12 @@ class LocalLayerApiTest extends ApiFixture {
   @ValueSource(booleans = {false, true})
   void refusedReuseOfAnIdEndsNoAlert(boolean isSaved) throws Exception {
     post.refusalReason = isSaved ? null : RefusalReason.OWNER_UNREACHABLE;
-    submitReports(formatReport("a", 8_000, 1, ALERT));
+    submitReports(formatReport("a", 8_000, 1, ALERT + ",\"marking\":\"SECRET\""));
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    submitReports(formatReport("a", 1_000, 3, "\"new_track\":true"));
+    submitReports(formatReport("a", 1_000, 1.01, "\"new_track\":true"));
 
-    assertThat(getContact().toString()).contains("\"lon\":3", "\"alert\":true");
+    assertThat(getContact().toString())
+        .contains("\"lon\":1.01", "\"alert\":true", "SECRET", "VIPER");
   }
 
   @Test

@@ -28,6 +28,7 @@ import org.trackpicture.core.ownership.ShardLog;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
@@ -552,8 +553,11 @@ class FeedSubmitterTest {
     submitter.submitRequest("revoked", ALERT, lastResults::add);
     submitter.submitRequest(
         "revoked",
-        hasEnded ? createWithdrawal("sensor", 0, false) : createPosition("sensor", 0, null),
+        hasEnded
+            ? createWithdrawal("sensor", 0, false)
+            : Request.Withdrawal.createCancellation("u", "sensor", NOW_MILLIS, AlertKind.BREACH),
         lastResults::add);
+    submitter.submitRequest("revoked", createPosition("sensor", 0, null), lastResults::add);
     flushBatch();
 
     assertThat(retryRequests()).isEqualTo(hasEnded ? List.of() : List.of(ALERT));
