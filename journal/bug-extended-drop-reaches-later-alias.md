@@ -7,8 +7,10 @@
 **Cause.** The drop covers the leading report, so its end lay after the merge's start. That end, and not the time of the decision, selected the ids. [The copies at a transfer](bug-decision-meets-merge-steps.md) had
 extended this to the alias's drops.
 
-**Fix.** A copy compares the time of the decision. The view cannot change without a cluster version, so a primary that accepts a merge ends its earlier drop just before that merge instead.
+**Fix.** A copy compares the time of the decision. The view cannot change without a cluster version, so a primary that accepts a merge turns the rest of its earlier drop into one of its own id.
+
+**What failed (MG8).** Only shortening that drop showed the leading report's values again, as the same test found.
 
 **Test.** `MergedIdsTest.dropThatCoversALeadingClockLeavesAnIdThatIsMergedSoonAfterwards`.
 
-**Cost.** The values of that leading report count again, unless its source has replaced them.
+**Cost.** Such a track stores a second drop.

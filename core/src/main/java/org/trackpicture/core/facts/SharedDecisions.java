@@ -114,22 +114,29 @@ final class SharedDecisions {
   }
 
   /**
-   * Ends each operator's drop before a merge that has followed it. The drop can cover later times
-   * for a leading clock, and the view would then apply it to the new alias.
+   * An operator's drop can cover times after a merge that has followed it, for a leading clock. The
+   * view would apply it to the new alias, so that part becomes a drop of only the earlier ids.
    */
   static TrackFacts confineDrops(TrackFacts facts, long mergedAtMillis) {
-    return facts.withDrops(
-        facts.drops().stream()
-            .map(
-                drop ->
-                    drop.isByOperator()
-                            && drop.scope().equals(Scope.OWN)
-                            && drop.origin().decidedAtMillis() < mergedAtMillis
-                            && drop.droppedAtMillis() >= mergedAtMillis
-                        ? new Drop(Scope.OWN, true, mergedAtMillis - 1, drop.origin())
-                            .withDeferred(drop.isDeferred())
-                        : drop)
-            .toList());
+    TrackFacts confined = facts;
+    for (Drop drop : facts.drops()) {
+      if (drop.isByOperator()
+          && drop.scope().equals(Scope.OWN)
+          && drop.origin().decidedAtMillis() < mergedAtMillis
+          && drop.droppedAtMillis() >= mergedAtMillis) {
+        TrackFacts copied = copyToAliases(confined);
+        confined =
+            copied
+                .withDrops(copied.drops().stream().filter(other -> !other.equals(drop)).toList())
+                .joinDrop(
+                    new Drop(Scope.OWN, true, mergedAtMillis - 1, drop.origin())
+                        .withDeferred(drop.isDeferred()))
+                .joinDrop(
+                    new Drop(Scope.OWN, false, drop.droppedAtMillis(), drop.origin())
+                        .withDeferred(drop.isDeferred()));
+      }
+    }
+    return confined;
   }
 
   /**

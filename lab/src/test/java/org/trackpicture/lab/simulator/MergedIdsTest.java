@@ -905,14 +905,18 @@ class MergedIdsTest {
     String otherId = dropsAlias ? primaryId : aliasId;
     Machine post = cluster.getMachine(0);
     submitRequest(createReport(otherId, AIRCRAFT.withValue(Field.LABEL, "TARGET")));
-    submitAt(post, createSkewedReport(droppedId, 4_500));
+    submitAt(
+        post,
+        createReport(droppedId, AIRCRAFT.withValue(Field.SQUAWK, "1200"))
+            .withTime(getTimeMillis() + 4_500, cluster.settings.precision()));
     submitAt(post, new Request.Drop(droppedId, 0, script.workload.createOrigin()));
     submitAt(post, createSkewedReport(droppedId, 4_800));
     script.runForMillis(1_000);
 
     mergeTracks();
 
-    assertThat(getAttributes(primaryId).label()).isEqualTo("TARGET");
+    assertThat(getAttributes(primaryId).values())
+        .isEqualTo(AIRCRAFT.withValue(Field.LABEL, "TARGET"));
     submitDecision(aliasId, "");
     assertSeparated();
     assertThat(getAttributes(otherId).label()).isEqualTo("TARGET");
