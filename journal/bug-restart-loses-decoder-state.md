@@ -24,7 +24,7 @@ also let a restarted decoder continue the picture's signal without a new alert. 
 stored no ended signals either, so a second 1200 ended an officer's emergency. The random histories found both.
 
 The histories' other differences came from their script, whose restart delays the later steps by over 10 s. That passes the 30 s for which a position carries a squawk, and the
-time for which one source keeps a track. They went away when the connected post got the same delays.
+time for which one source keeps a track. With the same delays at the connected post, only steps within about 0.5 s of such a threshold still differed, and the last run had no difference.
 
 An independent test of the fix (OU13) exhausted a heap of 256 MiB with three feeds of 100,000 addresses, because each write copied everything several times. A table now stores its most
 recently heard entries, one per 64 KiB of the heap and at most 50,000. The table of SBS addresses is bounded by the heap too, and takes only those with a position.

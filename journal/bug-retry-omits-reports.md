@@ -11,7 +11,7 @@ at the contact's position. Keeping each source's last few reports cannot do that
 **What is open.**
 
 - In 4 of those 500, the contact had chosen another sensor than the owner would have. Like a new owner, it does not know the sensors' earlier intervals. Sensors that report under
-  different merged ids are not reordered.
+  different merged ids are not reordered, and no report overtakes an alert. An independent test of 250 two-sender CoT histories ended at another position in 7.
 - After an `overloaded` refusal, or above half of the table's memory, a track keeps one report. If that is a relocation, the owner refuses it as `implausible` until the source
   has sent two more. A source also loses its seniority for a field that it first stated in an omitted report. Keeping three reports would triple the load of a link that is full. The
   table cannot keep them only where they matter, because it does not see the saved track.
