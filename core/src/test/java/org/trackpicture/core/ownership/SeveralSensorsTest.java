@@ -16,6 +16,7 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Sensors with a bias report one object that moves north, under one id. */
 class SeveralSensorsTest {
@@ -153,6 +154,25 @@ class SeveralSensorsTest {
 
     assertThat(track.getAttributes().source()).isEqualTo("leading");
     assertThat(track.getAttributes().isWithdrawn()).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "local-source-steps-import-back", message = "shown position")
+  void trackWaitsForALaggingLocalSourceBehindAFederate() {
+    SequencedTrack track = new SequencedTrack();
+    for (int seconds = 0; seconds <= 10; seconds++) {
+      reportMotion(track, "federate:north", seconds, 800, 10);
+    }
+
+    for (int seconds = 11; seconds < 100; seconds++) {
+      double shownMetres = getMetres(track.getState());
+      reportMotion(track, "lagging", seconds, 0, 10);
+      assertThat(getMetres(track.getState()))
+          .as("shown position")
+          .isGreaterThanOrEqualTo(shownMetres);
+    }
+
+    assertThat(track.getAttributes().source()).isEqualTo("lagging");
   }
 
   @Test

@@ -10,7 +10,10 @@ import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 
-/** An import's observation time falls only if that of its origin has fallen from the same time. */
+/**
+ * An import's observation time falls only if that of its origin has fallen from the same time, and
+ * no further.
+ */
 final class ImportsStepBackWithOrigin {
   /** Two clusters can round a time differently. */
   private static final long ROUNDING_MILLIS = Precision.STANDARD.toMillis(1);
@@ -33,7 +36,7 @@ final class ImportsStepBackWithOrigin {
             && track.observation().time() < previous.observation().time()
             && track.attributes().getSteppedBackAtMillis()
                 > previous.attributes().getSteppedBackAtMillis()
-            && !hasFallenAtOrigin(clusterName, previous, precision)) {
+            && !hasFallenAtOrigin(clusterName, previous, track, precision)) {
           throw new Violation(
               "ImportsStepBackWithOrigin", process + " shows " + track + " after " + previous);
         }
@@ -55,14 +58,17 @@ final class ImportsStepBackWithOrigin {
     }
   }
 
-  private boolean hasFallenAtOrigin(String clusterName, TrackState imported, Precision precision) {
+  private boolean hasFallenAtOrigin(
+      String clusterName, TrackState imported, TrackState next, Precision precision) {
     String origin = Scope.ofSource(imported.attributes().source()).cluster();
     long leftMillis = precision.toMillis(imported.observation().time());
+    long reachedMillis = precision.toMillis(next.observation().time());
     return Stream.of(imported.id().replace(origin + ":", ""), clusterName + ":" + imported.id())
         .flatMap(id -> fallsByTrack.getOrDefault(new Track(origin, id), Set.of()).stream())
         .anyMatch(
             fall ->
                 fall.toMillis() < leftMillis + ROUNDING_MILLIS
+                    && fall.toMillis() - ROUNDING_MILLIS <= reachedMillis
                     && leftMillis - ROUNDING_MILLIS < fall.fromMillis());
   }
 }

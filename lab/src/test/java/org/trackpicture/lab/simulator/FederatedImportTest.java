@@ -1,6 +1,7 @@
 package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.facts.Claim;
 import org.trackpicture.core.facts.Drop;
+import org.trackpicture.core.facts.ImportedMerges;
 import org.trackpicture.core.facts.SourceFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.post.AdminCommand;
@@ -440,6 +442,22 @@ class FederatedImportTest extends FederatedClusters {
       assertThat(getPicture(bravo).get("alpha:p").observation()).isEqualTo(own);
       assertThat(getAttributes(bravo, "alpha:q").getImportedPrimaryId()).isEmpty();
     }
+  }
+
+  @Test
+  void stepBackWithoutItsOriginViolatesTheInvariant() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "p", 0, FRIEND);
+    waitUntil(() -> isShown(bravo, "alpha:p"));
+    TrackFacts earlier = TrackFacts.deriveFacts(getPicture(bravo).get("alpha:p"), bravo.settings);
+    submitPosition("p", 0.01, Quality.NONE);
+    TrackFacts facts =
+        ImportedMerges.NONE.withSteppedBackAt(1).addTo(earlier, earlier.sources().get(0).scope());
+
+    submitRequest(bravo, new Request.Facts("alpha:p", facts));
+
+    assertThatThrownBy(() -> scheduler.runForMillis(2_000))
+        .hasMessageContaining("ImportsStepBackWithOrigin");
   }
 
   @Test
