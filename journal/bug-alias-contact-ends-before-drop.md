@@ -6,8 +6,9 @@
 
 **Cause.** The contact moved to the primary as soon as that listed the alias. The alias's drop comes from another shard, and can be later.
 
-**Fix.** An id keeps its contact while the picture shows it as a live track.
+**Fix.** An id keeps its contact while the picture shows it as a live track, and its primary's contact leaves those facts alone. The first fix lacked the second part, so a primary with a later
+position still removed them; in the test, the contact then outlasted the alias. A second check of recorded requests had a step of 14.3 s in such a history.
 
-**Test.** `AliasContactApiTest.contactStaysWithAnAliasUntilThePictureHasItsDrop`.
+**Tests.** `AliasContactApiTest.contactStaysWithAnAliasUntilThePictureHasItsDrop` and `primaryWithALaterPositionDoesNotEndTheContactOfAnAliasThatIsStillShown`. Neither record was repeated on real posts.
 
-**Cost.** One more lookup per change of a contact.
+**Cost.** One more lookup per change of a contact and alias.

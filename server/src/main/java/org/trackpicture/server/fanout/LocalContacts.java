@@ -559,7 +559,13 @@ public final class LocalContacts {
     List<UnsavedFacts> members = new ArrayList<>(1);
     addMember(trackId, members);
     if (saved != null) {
-      saved.attributes().getMergedIds().forEach(aliasId -> addMember(aliasId, members));
+      for (String aliasId : saved.attributes().getMergedIds()) {
+        // An alias that the picture still shows has a contact of its own.
+        TrackState alias = savedStateFinder.apply(aliasId);
+        if (alias == null || alias.dropped() || !alias.id().equals(aliasId)) {
+          addMember(aliasId, members);
+        }
+      }
     }
     return new ContactView(trackId, saved, members);
   }

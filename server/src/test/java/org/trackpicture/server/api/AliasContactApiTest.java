@@ -128,6 +128,33 @@ class AliasContactApiTest extends ApiFixture {
   }
 
   @Test
+  void primaryWithALaterPositionDoesNotEndTheContactOfAnAliasThatIsStillShown() throws Exception {
+    waitForFanOut();
+    post.fanOut
+        .getLocalContacts()
+        .addAcceptedRequests(List.of(createReport("b", 6_000, Description.NONE)));
+    assertThat(getContactIds()).containsExactly("b");
+    MergeState merge =
+        new MergeState("", "a", NOW_MILLIS - 5_000, Phase.MERGED, Origin.NONE, false, null);
+    TrackFacts merged =
+        RequestFacts.createFacts(createReport("b", 2_000, Description.NONE), SETTINGS)
+            .withMerges(List.of(merge));
+    saveTrack(
+        "a",
+        RequestFacts.createFacts(createReport("a", 1_000, Description.NONE), SETTINGS)
+            .joinFacts(MergedFacts.moveFacts(merged, "b", "a")));
+    assertThat(getContactIds()).containsExactly("b");
+
+    // The alias's shard catches up through a version that precedes the contact.
+    saveTrack("b", RequestFacts.createFacts(createReport("b", 8_000, Description.NONE), SETTINGS));
+    assertThat(getContactIds()).containsExactly("b");
+
+    saveTrack("b", merged);
+    waitForFanOut();
+    assertThat(post.fanOut.getLocalContacts().findContact("b")).isNull();
+  }
+
+  @Test
   void cancelledEntryOfAnAliasLeavesItsPrimary() throws Exception {
     saveMerge(Phase.MERGED, ALIAS_FACTS);
     post.unreachableShard = SETTINGS.shardMap().getShard("b");
