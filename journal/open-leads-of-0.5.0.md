@@ -1,15 +1,37 @@
-# Weaker tests and remainders after the first fixes of 0.5.0
+# Leads that remain after the fixes of 0.5.0
 
-Two independent reviews compared every changed test with `cff2d20a`, by reading. The checks that they found weaker have been restored.
+None has a test or a line in the README, because none was reproduced twice on the present code. Independent tests saw each once, or read it in the code.
+[The restored checks](restored-checks.md) have their own file.
 
-## Known remainders without a test
+## Could lose data or give a wrong answer
 
-- An import that is merged at its origin has `unshared_by` and no `merged_into`.
-- An outage can change which of several sensors moves a track. Under overload, a retry keeps only a track's last position and values.
-- A restore of 40,000 tracks with two sensors saved no report for 36 s on an overloaded machine. The limit that followed was only simulated.
-- One federated simulation on an uncommitted build showed a dropped import as live again, without its operator's drop. Its seed, 56409, passes on the
-  commits before and after. The guess is a restatement from a gateway with an older picture.
-- `ReplicaAnswer` is one message, whatever its size.
-- Not tried: gateways that have relocated to radios, a forced roster that restores a wider export filter, and outbox entries in a restored backup.
-- At `22a547a0`, `lab simulate --federation --seed 56409` shows a dropped import again. Both members of its shard at the exporter lost their disks, and the gateway that took over had never shown the drop. Whether the drop
-  itself was lost there is not established.
+- After a saved `new_track` of a primary, a merge of its former alias was redirected, and merged the new object.
+- A late `new_track` erases an amendment, and ends a merge, that were decided after its observation. A late SECRET one on a merged primary once left its label UNCLASSIFIED.
+- A track that only an alert keeps live shows the label and the squawk that an earlier drop had ended.
+- At the limit of events, the repetition of an evicted cancellation can mark a later alert as uncertain.
+- `Removals.checkOrder` may refuse a `local` withdrawal when its post submits it later.
+- Two records had a symbol that stepped back 14 to 20 s when the contact of a merged id ended after a partition. A probable cause is fixed, with unit tests only.
+- A revoked credential's waiting alerts are saved without a mark, also those that a cut-off post accepted after the revocation. `RetryQueue.isRevokedRequest` discards one after any later removal.
+- A sender that raises a real emergency and then calls itself simulated makes that emergency an exercise.
+- A replay keeps a sensor's label, squawk or address that the original has lost, and drops `order_uncertain`. A CSV picture that is read back keeps only its most severe alert.
+- A TAK client keeps a marking in its remarks that ended while it was away. `export` does not say that its post was cut off.
+- `drop-source` does not count the drops that ended `unknown`, so it printed 39,000 for 48,000 tracks that were all gone.
+- A caller of the raw API for `restore` or `force-roster` must name the exports to suspend.
+
+## Could end a post
+
+- `ReplicaAnswer` is one message. Above 256 MiB, which takes about 14,000 tracks with 32 sources of maximal texts in one shard, sending it throws.
+- The sides of a partition can each spend all free capacity in its first 3 s, or after a restart. A cluster that restarts without its smallest post can outgrow that post's heap.
+- A shard's copies during a transfer have no share of the heap.
+
+## Time bounds
+
+- With two fast posts and five radios at 220 reports/s and frequent decisions, the radios' median lag was 2.3 to 2.7 s without a fault. The majority said `cut_off` for a moment 4 s into a partition.
+- With all satellites jammed at 5,000 reports/s, over half of the alerts and decisions were `unknown` for 12 s.
+- `double-loss` once stalled for 7.3 s, for an unknown cause. A restore of 40,000 tracks saved nothing for 7.0 s on a busy machine.
+
+## Not tested independently
+
+- The changes to cluster time, votes, the heap's weights, suspended exports and gateways on radios, and the fixes that followed the last tests of merges and feeds.
+- A record of requests at 24 posts, at 20,000 reports/s, or with an outage of ten minutes. The record's checker missed a planted second owner, which was not traced.
+- `double-loss` and `mass-takeover` with three sensors per track and repeating alerts.
