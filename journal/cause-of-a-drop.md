@@ -21,7 +21,8 @@ alert. That part runs only on real processes. With merges and `history_sampling`
 `multi-sensor` now has alerts and manual entries beside its merges. They create tracks of their own, so only the simulator's `MergeWorkload` and
 `TrackModelTest` put alerts on merged ids. A simulated run with `--scale 0.08 --duration 150` had 85,680 reports, no violation and no failed alert.
 Four real posts with 400 objects and one kill had no violation either. Ten of their alerts and entries failed, all at the restarted post in the 4 s before its process was
-connected. The figure had exempted a post only until its restart began, and now does so until it is connected or cut off.
+connected. The figure had exempted a post only until its restart began, and now does so until it is connected or cut off. An independent review (RW9) added a limit of 60 s,
+because a post that never connected was exempt for the rest of the run.
 
 **Tests.** `MergeCheckerTest` has an accepted and a rejected history for each rule.
 

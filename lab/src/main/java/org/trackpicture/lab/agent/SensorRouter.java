@@ -1,5 +1,6 @@
 package org.trackpicture.lab.agent;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,16 +17,21 @@ public final class SensorRouter {
   /** An isolated post still gets one in this many reports, which tests its refusals. */
   private static final int ISOLATED_POST_STRIDE = 16;
 
+  /** A restarted post must save requests after this time, whatever its state. */
+  private static final int START_TIMEOUT_MILLIS = 60_000;
+
   private final Recorder recorder;
   private final IntSupplier clock;
   private final int postCount;
   private final BitSet downPosts = new BitSet();
   private final BitSet cutOffPosts = new BitSet();
   private final BitSet stoppedPosts = new BitSet();
-  private final BitSet startingPosts = new BitSet();
   private final BitSet isolatedPosts = new BitSet();
   private final int[] lastTargets;
   private final long[] reportCounts;
+
+  /** Until when each post counts as starting. */
+  private final int[] startDeadlinesMillis;
 
   /** {@code clock} gives the milliseconds since the start of the run. */
   public SensorRouter(Recorder recorder, IntSupplier clock) {
@@ -34,6 +40,8 @@ public final class SensorRouter {
     postCount = recorder.run.lab().posts().size();
     lastTargets = IntStream.range(0, postCount).toArray();
     reportCounts = new long[postCount];
+    startDeadlinesMillis = new int[postCount];
+    Arrays.fill(startDeadlinesMillis, Integer.MIN_VALUE);
   }
 
   /** Call it when the injection of {@code fault} begins. */
@@ -53,7 +61,8 @@ public final class SensorRouter {
       default -> {
         if (fault.action().startsProcess()) {
           stoppedPosts.andNot(posts);
-          startingPosts.or(posts);
+          int deadlineMillis = clock.getAsInt() + START_TIMEOUT_MILLIS;
+          posts.stream().forEach(postIndex -> startDeadlinesMillis[postIndex] = deadlineMillis);
           downPosts.or(posts);
         }
       }
@@ -66,7 +75,7 @@ public final class SensorRouter {
   public synchronized void onPostState(int postIndex, String state) {
     cutOffPosts.set(postIndex, state.equals("cut_off"));
     if (state.equals("connected") || cutOffPosts.get(postIndex)) {
-      startingPosts.clear(postIndex);
+      startDeadlinesMillis[postIndex] = Integer.MIN_VALUE;
     }
     if (!cutOffPosts.get(postIndex)) {
       downPosts.set(postIndex, !state.equals("connected") || hasLastingFault(postIndex));
@@ -80,7 +89,7 @@ public final class SensorRouter {
 
   /** Returns false while the post is stopped or isolated, or its new process is still starting. */
   synchronized boolean mustSaveRequests(int postIndex) {
-    return !hasLastingFault(postIndex) && !startingPosts.get(postIndex);
+    return !hasLastingFault(postIndex) && clock.getAsInt() >= startDeadlinesMillis[postIndex];
   }
 
   /** Returns -1 if every post is down. */

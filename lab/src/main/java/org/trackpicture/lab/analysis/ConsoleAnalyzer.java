@@ -270,23 +270,33 @@ final class ConsoleAnalyzer {
     return latencies;
   }
 
-  /** A report does not count if this console's post is cut off before it can show it. */
+  /** A report's clock stops when the next outage of this console's post starts. */
   private Histogram measurePartitionReports() {
     Histogram latencies = new Histogram(3);
-    BitSet measuredReports = selectMeasuredReports(unhealthyIntervals);
     for (Interval partition : Availability.getSettledPartitions(context, console.postIndex())) {
       for (int index = 0; index < replay.reportShownMillis.length; index++) {
         int sentMillis = table.reportSentMillis[index];
         if (sentMillis >= partition.startMillis()
             && sentMillis <= partition.endMillis()
-            && measuredReports.get(index)
+            && replay.reportShownMillis[index] != ConsoleReplay.NOT_EXPECTED
             && table.savingPostIndexes[index] >= 0
             && context.health().isHealthy(table.savingPostIndexes[index], sentMillis, sentMillis)) {
-          latencies.recordValue(getReportLatencyMillis(index));
+          latencies.recordValue(
+              getLatencyMillis(
+                  table.reportScheduledMillis[index],
+                  Math.min(replay.reportShownMillis[index], findNextOutageMillis(sentMillis))));
         }
       }
     }
     return latencies;
+  }
+
+  private int findNextOutageMillis(int fromMillis) {
+    return unhealthyIntervals.stream()
+        .mapToInt(Interval::startMillis)
+        .filter(startMillis -> startMillis >= fromMillis)
+        .min()
+        .orElse(Outage.NEVER);
   }
 
   /** The clock of a report that was never shown stops at the end of the run. */

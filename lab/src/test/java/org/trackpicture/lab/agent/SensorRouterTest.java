@@ -26,6 +26,7 @@ class SensorRouterTest {
   @TempDir Path directory;
   private Recorder recorder;
   private SensorRouter router;
+  private int nowMillis;
 
   @BeforeEach
   void createRouter() throws IOException {
@@ -34,7 +35,7 @@ class SensorRouterTest {
         new HistoryHeader.Run("test", 1, 1, null, 0, 0, 1000, 1, lab, List.of(""), Map.of(), 0);
     HistoryHeader header = new HistoryHeader(HistoryHeader.FORMAT_VERSION, run, 0, 1, List.of());
     recorder = new Recorder(run, new HistoryWriter(directory, header));
-    router = new SensorRouter(recorder, () -> 0);
+    router = new SensorRouter(recorder, () -> nowMillis);
   }
 
   @Test
@@ -67,6 +68,19 @@ class SensorRouterTest {
     router.onPostState(HOME_INDEX, "connected");
     router.onPostState(HOME_INDEX, "");
 
+    assertThat(router.mustSaveRequests(HOME_INDEX)).isTrue();
+  }
+
+  @Test
+  void restartedPostMustSaveRequestsAfterTheStartTimeout() {
+    injectFault(Fault.Action.KILL);
+    nowMillis = 100_000;
+    injectFault(Fault.Action.RESTART);
+    router.onPostState(HOME_INDEX, "recovering");
+
+    nowMillis += 59_999;
+    assertThat(router.mustSaveRequests(HOME_INDEX)).isFalse();
+    nowMillis++;
     assertThat(router.mustSaveRequests(HOME_INDEX)).isTrue();
   }
 

@@ -516,6 +516,24 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void latencyInAPartitionCountsTheWaitBeforeTheNextOutage() throws IOException {
+    history.addFault(10_000, "partition harrier others");
+    history.saveAndShow(new Update(2, 22_000));
+    Update delayed = new Update(3, 38_500);
+    history.submitUpdate(delayed, Outcome.SAVED, 38_500);
+    history.ospreyConsole.showUpdate(delayed, 39_300);
+    history.addFault(40_000, "end-partition");
+    history.addFault(40_050, "partition merlin others");
+    history.addFault(75_000, "end-partition");
+    history.merlinConsole.showUpdate(delayed, 76_000);
+
+    assertThat(
+            new FigureCalculator(assertViolations())
+                .calculateFigure(Figure.PARTITION_SUBMIT_TO_SHOWN_P99_MS))
+        .isEqualTo(1_550);
+  }
+
+  @Test
   void findsDropBeforeTheExpiry() throws IOException {
     Update update = new Update(1, 2000).withTrack("dropped");
     history.saveAndShow(update);
