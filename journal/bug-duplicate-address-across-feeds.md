@@ -12,4 +12,8 @@ an outage would change the ids.
 
 **What remains to try.** The owner could refuse a relocation while the track's source is live, and name the conflict in its result. That changes the protocol.
 
-**Test.** `SbsDuplicateAddressTest.emergencyInAnotherFeedIsNotShownAtTheFirstAircraft` is expected to fail.
+**Within one SBS feed (RW2).** An independent review found that the README had lost two cases which [the fix for SBS](bug-sbs-duplicate-address.md) leaves open. A second aircraft
+within 10 km, or without positions, is not told apart, so its 1200 ends the other's 7700 without a mark. And the command `feed` submits through the API, which cannot state
+`order_uncertain`, so an emergency that can be either aircraft's is shown as certain. That case has no test.
+
+**Tests.** `SbsDuplicateAddressTest.emergencyInAnotherFeedIsNotShownAtTheFirstAircraft` and `DistressSignalsTest.nearbyAircraftWithTheSameAddressDoesNotEndAnEmergency` are expected to fail.

@@ -159,6 +159,15 @@ class DistressSignalsTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "duplicate-address-across-feeds", message = "cancellations")
+  void nearbyAircraftWithTheSameAddressDoesNotEndAnEmergency() {
+    sbs.decodeAt(0, "MSG,3,1,1,A1,1,,,,,,9000,,,54,18,,,,,,0", createSquawkLine("7700,0,-1"));
+    sbs.decodeAt(1_000, "MSG,3,1,1,A1,1,,,,,,9000,,,54.05,18,,,,,,0", createSquawkLine("1200,0,0"));
+
+    assertThat(getCancellations(sbs)).as("cancellations").isEmpty();
+  }
+
+  @Test
   void beaconWithoutAFixRaisesAnAlert() {
     String bits = AisSentences.encodePosition(BEACON, 91, 181, 1023, 3600, 63);
     ais.decodeAt(0, AisSentences.createSentences(AisSentences.replaceField(bits, 38, 4, 14)));
