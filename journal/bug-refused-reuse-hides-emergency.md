@@ -10,6 +10,7 @@ so the contact outlasted the outage.
 **Fix.** A contact ignores a client's `new_track`. The first fix took it as a feed's, which ends no alert. An independent test of that (OU17) then saw the alert without its marking, its
 exercise flag and the officer's amendment.
 
-**Test.** `LocalLayerApiTest.refusedReuseOfAnIdEndsNoAlert`.
+**Tests.** `LocalLayerApiTest.refusedReuseOfAnIdEndsNoAlert` and `refusedDistantReuseOfAnIdIsShownAfterItsThirdReport`. The second fix had moved the first test's distant
+position next to the track, which an independent review noticed (RW16).
 
 **Cost.** A refused new object has the earlier one's values in the contact, and a distant one needs three reports to be shown.

@@ -114,8 +114,9 @@ class TrackQuotaTest {
       trackCount++;
     }
     assertThat(trackCount).isPositive();
-    assertThat(log.getWeight("beacon"))
-        .isGreaterThanOrEqualTo(5L * TrackWeight.BYTES_PER_UNIT * trackCount);
+    // A detail takes 4,080 bytes, its alert and event 1,060, and the rest of a track 1,912.
+    int idCharacterCount = log.getTracks().stream().mapToInt(track -> track.id().length()).sum();
+    assertThat(log.getWeight("beacon")).isEqualTo(7_052L * trackCount + 4L * idCharacterCount);
   }
 
   @Test

@@ -233,6 +233,20 @@ class LocalLayerApiTest extends ApiFixture {
         .contains("\"lon\":1.01", "\"alert\":true", "SECRET", "VIPER");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedDistantReuseOfAnIdIsShownAfterItsThirdReport(boolean isSaved) throws Exception {
+    post.refusalReason = isSaved ? null : RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("a", 8_000, 1, ALERT + ",\"marking\":\"SECRET\""));
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("a", 3_000, 3, "\"new_track\":true"));
+    submitReports(formatReport("a", 2_000, 3));
+    assertThat(getContact().toString()).doesNotContain("\"lon\":3");
+
+    submitReports(formatReport("a", 1_000, 3));
+    assertThat(getContact().toString()).contains("\"lon\":3", "\"alert\":true", "SECRET", "VIPER");
+  }
+
   @Test
   void savedOrdinarySquawkEndsTheRefusedSignalOfItsSourceAlone() throws Exception {
     String record = "{\"icao24\":\"4b1908\",\"time\":%d,\"lat\":54,\"lon\":18,\"squawk\":\"%s\"}\n";

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,7 +34,8 @@ class AsterixIdentityTest {
     sendTrack(0, 54, signal);
     sendTrack(4, 54, lastItems + LAST_RECORD);
 
-    assertThat(getAlertIds()).containsExactly(NUMBER_ID);
+    assertThat(getAlertIds())
+        .isEqualTo(listExpectedAlertIds(NUMBER_ID, lastItems.equals(signal) ? 2 : 1));
     assertThat(getRemovals()).isEmpty();
   }
 
@@ -86,7 +88,10 @@ class AsterixIdentityTest {
     sendTrack(4, 54, SQUAWK_7700 + ADDRESS);
     sendTrack(8, 54, SQUAWK_7700 + ADDRESS + SECOND_NUMBER);
     sendTrack(12, 55.2, FIRST_RECORD);
-    assertThat(getAlertIds()).containsExactly(NUMBER_ID, ADDRESS_ID);
+    assertThat(getAlertIds())
+        .isEqualTo(
+            Stream.concat(Stream.of(NUMBER_ID), listExpectedAlertIds(ADDRESS_ID, 2).stream())
+                .toList());
     assertThat(getPositionIds()).last().isEqualTo(NUMBER_ID + "-2");
     assertThat(getRemovals()).isEmpty();
 
@@ -115,7 +120,7 @@ class AsterixIdentityTest {
 
     String secondId = "asterix:25:" + sensorCode + ":8";
     assertThat(getPositionIds()).containsOnly(ADDRESS_ID, secondId);
-    assertThat(getAlertIds()).containsExactly(secondId);
+    assertThat(getAlertIds()).isEqualTo(listExpectedAlertIds(secondId, 5));
     assertThat(getRemovals()).isEmpty();
     assertThat(sink.reports)
         .filteredOn(report -> report.trackId().equals(secondId))
@@ -179,6 +184,11 @@ class AsterixIdentityTest {
     return previous;
   }
 
+  /** Returns the alerts of a signal that {@code signalRecordCount} consecutive records state. */
+  List<String> listExpectedAlertIds(String trackId, int signalRecordCount) {
+    return List.of(trackId);
+  }
+
   private void decodeAt(int offsetSeconds, byte[] block) {
     decoder = selectNextDecoder(decoder);
     decoder.decodeFrame(
@@ -192,7 +202,7 @@ class AsterixIdentityTest {
         .toList();
   }
 
-  List<String> getAlertIds() {
+  private List<String> getAlertIds() {
     return sink.reports.stream().filter(SensorReport::isAlert).map(SensorReport::trackId).toList();
   }
 

@@ -1,5 +1,6 @@
 package org.trackpicture.server.feed;
 
+import java.util.Collections;
 import java.util.List;
 import org.trackpicture.core.wire.RecordCodec;
 
@@ -15,7 +16,7 @@ class AsterixRestartTest extends AsterixIdentityTest {
 
   /** A restarted feed raises a continuing signal once more. */
   @Override
-  List<String> getAlertIds() {
-    return super.getAlertIds().stream().distinct().toList();
+  List<String> listExpectedAlertIds(String trackId, int signalRecordCount) {
+    return Collections.nCopies(signalRecordCount, trackId);
   }
 }
