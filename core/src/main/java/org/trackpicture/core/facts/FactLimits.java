@@ -103,7 +103,8 @@ public final class FactLimits {
 
   /**
    * What its own source has repeated goes first, and an alert that has not ended last. Before that
-   * come the ended alerts of aliases, because an alias's tombstone would raise them again.
+   * come the ended alerts of aliases, because an alias's tombstone would raise them again, and each
+   * kind's last cancellation, whose repetition would otherwise question a later alert.
    */
   private static TrackFacts evictEvents(
       TrackFacts facts, int maxCount, TrackView view, Predicate<TrackFacts> keepsView) {
@@ -119,8 +120,10 @@ public final class FactLimits {
             .thenComparing(
                 event ->
                     event.isAlert()
-                        && !event.key().scope().trackId().isEmpty()
-                        && isNewestOfSource(event, events))
+                        ? !event.key().scope().trackId().isEmpty() && isNewestOfSource(event, events)
+                        : event.key().type() == Event.Type.CANCELLATION
+                            && event.key().kind() != null
+                            && isNewestOfKind(event, events))
             .thenComparingLong(event -> event.receipts().getLastMillis());
     TrackFacts limited = facts;
     while (limited.events().size() > maxCount) {

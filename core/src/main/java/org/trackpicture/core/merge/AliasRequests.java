@@ -1,5 +1,6 @@
 package org.trackpicture.core.merge;
 
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.track.Origin;
@@ -41,7 +42,12 @@ public final class AliasRequests {
   /** Returns {@code decision} as if it had named {@code trackId}, at its exact time. */
   static Request copyDecision(Request decision, String trackId) {
     if (decision instanceof Request.Withdrawal withdrawal) {
-      return moveWithdrawal(withdrawal, trackId, withdrawal.source());
+      // An API client's request can be a repetition, whose receipt would question later alerts.
+      Request.Withdrawal received =
+          withdrawal.receipt().timeMillis() != 0
+              ? withdrawal
+              : withdrawal.withReceipt(new Receipt(Receipt.Channel.API, withdrawal.timeMillis()));
+      return moveWithdrawal(received, trackId, withdrawal.source());
     }
     Request.Dated dated = (Request.Dated) decision;
     return moveDatedRequest(

@@ -511,15 +511,8 @@ class MergedIdsTest {
     submitRequest(createReport(aliasId, AIRCRAFT));
     submitRequest(createReport(aliasId, EMERGENCY));
     mergeTracks();
-    submitRequest(
-        Request.Withdrawal.createCancellation(
-            primaryId, "medic", getTimeMillis(), AlertKind.EMERGENCY));
-    for (int index = 0; index < 50; index++) {
-      submitAt(
-          cluster.getMachine(0),
-          Request.Withdrawal.createCancellation(
-              primaryId, "fence" + index, getTimeMillis(), AlertKind.BREACH));
-    }
+    submitRequest(createCancellation(AlertKind.EMERGENCY, "medic"));
+    submitManyCancellations();
     reportBoth(AIRCRAFT);
 
     submitDecision(aliasId, "");
@@ -960,6 +953,45 @@ class MergedIdsTest {
     assertSeparated();
     assertThat(getAttributes(primaryId).operatorLabel()).isEqualTo("BANDIT");
     assertThat(getAttributes(aliasId).operatorLabel()).isNull();
+  }
+
+  @Test
+  void repeatedCancellationLeavesALaterAlertOfASeparatedAliasCertain() {
+    reportBoth(AIRCRAFT);
+    mergeTracks();
+    Request first = createCancellation(AlertKind.EMERGENCY, "medic");
+    submitRequest(first);
+    submitRequest(createCancellation(AlertKind.EMERGENCY, "medic"));
+    submitDecision(aliasId, "");
+    submitRequest(createReport(aliasId, EMERGENCY));
+
+    submitRequest(first);
+
+    assertThat(getAttributes(aliasId).alerts()).singleElement().matches(alert -> !alert.isOrderUncertain());
+  }
+
+  @Test
+  void repeatedCancellationLeavesALaterAlertCertainAfterManyOtherEvents() {
+    submitRequest(createReport(primaryId, AIRCRAFT));
+    Request first = createCancellation(AlertKind.EMERGENCY, "medic");
+    submitRequest(first);
+    submitManyCancellations();
+    submitRequest(createReport(primaryId, EMERGENCY));
+
+    submitRequest(first);
+
+    assertThat(getAttributes(primaryId).alerts()).singleElement().matches(alert -> !alert.isOrderUncertain());
+  }
+
+  private Request createCancellation(AlertKind kind, String source) {
+    return Request.Withdrawal.createCancellation(primaryId, source, getTimeMillis(), kind);
+  }
+
+  /** They exceed a track's limit of events. */
+  private void submitManyCancellations() {
+    for (int index = 0; index < 50; index++) {
+      submitAt(cluster.getMachine(0), createCancellation(AlertKind.BREACH, "fence" + index));
+    }
   }
 
   private Request.Report createSkewedReport(String trackId, long leadMillis) {
