@@ -16,6 +16,6 @@ is now answered once the post's picture shows that the primary has it.
 
 The same check saw a merge ignore the alias's later manual position, which a repetition of the entry then showed. A transfer now treats it as placed by hand.
 
-**Test.** `MergedIdsTest.decisionAboutAnAliasThatIsStillMergingReachesThePrimary`, `decisionAboutThePrimaryAfterASavedSeparationLeavesTheAlias` and `mergeTakesTheLaterManualPositionOfTheAlias`.
+**Test.** `MergedIdsOrderTest.decisionAboutAnAliasThatIsStillMergingReachesThePrimary`, `decisionAboutThePrimaryAfterASavedSeparationLeavesTheAlias` and `MergedIdsTest.mergeTakesTheLaterManualPositionOfTheAlias`.
 
 **Cost.** A separation's result takes a second save, as a merge's does. It is `unknown` while the primary's shard is unreachable, although the alias is already shown.

@@ -10,6 +10,6 @@
 
 **What failed.** The later time hid an earlier reuse of the alias, whose step then counted as a repetition (`MergeState.hidesReuse`).
 
-**Test.** `MergedIdsTest.decisionAboutAReusedPrimaryLeavesAnAliasThatLearnsOfTheReuseLater`.
+**Test.** `MergedIdsOrderTest.decisionAboutAReusedPrimaryLeavesAnAliasThatLearnsOfTheReuseLater`.
 
 **Cost.** That version carries the time. An export allows 5 s between it and the new object's start, for a leading clock.

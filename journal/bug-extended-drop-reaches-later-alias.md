@@ -11,6 +11,6 @@ extended this to the alias's drops.
 
 **What failed (MG8).** Only shortening that drop showed the leading report's values again, as the same test found.
 
-**Test.** `MergedIdsTest.dropThatCoversALeadingClockLeavesAnIdThatIsMergedSoonAfterwards`.
+**Test.** `MergedIdsOrderTest.dropThatCoversALeadingClockLeavesAnIdThatIsMergedSoonAfterwards`.
 
 **Cost.** Such a track stores a second drop.

@@ -22,16 +22,16 @@ A second separation raised the origin, and so would have extended the interval. 
 
 **Earlier merges.** An alias has one `MergeState` for each primary. A second separation, a new merge with that primary and the alias's reuse overwrote it, so a late decision still missed the other id.
 `FormerMerges` now keeps each such period for an expiry time, as a separated merge whose primary names no track. A new component of `TrackFacts` was rejected: transfers, exports, recoveries and
-the limit of 32 merges already handle this form. `MergedIdsTest.lateDecisionsReachTheIdsOfTheirTimeAfterAFurtherChange` shows it, and `TrackModel` no longer forgets a merge.
+the limit of 32 merges already handle this form. `MergedIdsOrderTest.lateDecisionsReachTheIdsOfTheirTimeAfterAFurtherChange` shows it, and `TrackModel` no longer forgets a merge.
 
 **Stale marks (REC8).** An independent check of a record of requests found that a sensor's late stale mark left its own emergency at the separated alias. It is now copied as a cancellation, as within a
-merged track (`MergedIdsTest.lateStaleMarkEndsItsSensorsAlertAtASeparatedAlias`).
+merged track (`MergedIdsOrderTest.lateStaleMarkEndsItsSensorsAlertAtASeparatedAlias`).
 
 **A slow clock (MG5).** An independent test found that a cancellation from a sensor with a slow clock looked late, and ended the emergency of an id that had been separated. Each ingress now measures its
 senders' clocks from one report of each submission, and copies only if the merge lasted until the latest time that this allows. A sender without reports at that post is taken at its word.
-`MergedIdsTest.cancellationReachesASeparatedAliasOnlyIfItIsLateAndNotItsClock` runs both histories.
+`MergedIdsOrderTest.cancellationReachesASeparatedAliasOnlyIfItIsLateAndNotItsClock` runs both histories.
 
-**Tests.** `MergedIdsTest.amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth`, `cancellationThatArrivesAfterTheSeparationEndsTheAlertOfTheAlias` and
+**Tests.** `MergedIdsOrderTest.amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth`, `cancellationThatArrivesAfterTheSeparationEndsTheAlertOfTheAlias` and
 `lateAmendmentFromBetweenTwoSeparationsLeavesTheOtherId`. `TrackModel` now keeps the former merges, so `TrackModelTest` compares chains too.
 
 **Cost.** The result of a late decision about a merged track waits for the post's picture, and is `unknown` while that lags by more than the deadline. It needs cluster version 8.

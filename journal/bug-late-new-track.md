@@ -15,6 +15,6 @@ a merge. The step that ends the merge tells the primary that start.
 | Recording an ordinary ending | Rejected by reasoning. It would end the slower alert, and every such track would have `dropped_at`. |
 | A stored key | Rejected by reasoning. New tracks would fill the table that keyed names need. |
 
-**Test.** `MergedIdsTest.repetitionOfTheNewTrackThatCreatedAnIdEndsNothing` and `lateNewTrackOfAnAliasLeavesTheAlertOfItsNewObject`.
+**Test.** `MergedIdsOrderTest.repetitionOfTheNewTrackThatCreatedAnIdEndsNothing` and `lateNewTrackOfAnAliasLeavesTheAlertOfItsNewObject`.
 
 **Cost.** The first version of a track that an API client creates with `new_track` carries one event. That needs cluster version 8. Feeds' tracks carry none.

@@ -10,6 +10,6 @@ amendment marked that track hostile (TR26).
 **Fix.** A moved decision names its alias in its operator, as a source does. The primary applies it to the ids that were merged with that alias at its
 time (`SharedDecisions`). It also redirects a decision whose alias has left.
 
-**Test.** `TrackModelTest`, `MergedIdsTest.dropThatWasDecidedBeforeAMergeLeavesThePrimary`.
+**Test.** `TrackModelTest`, `MergedIdsOrderTest.dropThatWasDecidedBeforeAMergeLeavesThePrimary`.
 
 **Cost.** It needs cluster version 8, because 0.4.0 would store the alias as part of the operator's name.

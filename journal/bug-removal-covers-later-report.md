@@ -15,7 +15,7 @@ followed it. If its sender's clock is 4 s slow, it followed the report. `ClockLe
 minutes, which bounds how slow its clock is. `AlertEndingsTest.withdrawalCoversALaterReportOnlyIfItsSendersClockIsSlow` runs both histories. That costs each report one look-up in a small map.
 
 **Aliases, federates and retries.** Their reports were not measured, so every removal covered them. `ClockLeads` now reads them too
-(`MergedIdsTest.lateDropOfAnAliasLeavesItsReportThatFollowedTheDrop`).
+(`MergedIdsOrderTest.lateDropOfAnAliasLeavesItsReportThatFollowedTheDrop`).
 
 **An unknown clock.** If the sender has reported nothing to that shard, both histories have the same bytes and receipts, and no rule can answer both. Where the answer depends on it,
 an API client now gets `ambiguous_order` and can send the present time. `AlertEndingsTest.withdrawalOfAnUnknownClockIsRefusedIfALaterReportDependsOnThatClock` runs both histories.

@@ -11,6 +11,6 @@
 
 **Rejected, by reasoning.** A tombstone could accept every amendment from before its drop. That changes a released result, and misses a copy that was decided while the merged track was dropped.
 
-**Test.** `MergedIdsTest.repeatedLateAmendmentChangesNoAliasThatHasReturned`. `ModelledHistory` no longer applies a repetition to the model.
+**Test.** `MergedIdsOrderTest.repeatedLateAmendmentChangesNoAliasThatHasReturned`. `ModelledHistory` no longer applies a repetition to the model.
 
 **Cost.** Ten bytes in each copy.

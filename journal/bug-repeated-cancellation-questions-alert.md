@@ -11,6 +11,6 @@ cancellation of that kind, and then got the copy of an older one. In the second,
 
 **What remains.** At the limit of events, an older cancellation can still be forgotten. Its repetition then has the same bytes as a slow clock's new one, so the alert stays and is marked.
 
-**Test.** `MergedIdsTest.repeatedCancellationLeavesALaterAlertOfASeparatedAliasCertain` and `repeatedCancellationLeavesALaterAlertCertainAfterManyOtherEvents`.
+**Test.** `MergedIdsOrderTest.repeatedCancellationLeavesALaterAlertOfASeparatedAliasCertain` and `repeatedCancellationLeavesALaterAlertCertainAfterManyOtherEvents`.
 
 **Cost.** An alert that was still on its way when a late cancellation was made stays uncertain at a separated id.

@@ -10,7 +10,7 @@ it. The post can hold it for 4.5 s after that, and a separation 200 ms after a d
 
 **Fix.** The exception for young decisions is deleted. Measuring the age at the result was rejected, because it leaves the 200 ms case.
 
-**Test.** The cases of 200 ms in `MergedIdsTest.amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth`. The one that names the
+**Test.** The cases of 200 ms in `MergedIdsOrderTest.amendmentOfTheMergedTrackThatArrivesAfterTheSeparationReachesBoth`. The one that names the
 alias fails without the fix.
 
 **Cost.** Every amendment, cancellation and drop of a merged track is now answered only once its post shows it. At a post that lags by more
