@@ -1,6 +1,6 @@
 # R14: `auto_merge` merges two close objects that no sensor sees both
 
-Found by the project's own records. It cannot be decided, and is marked.
+Found by the project's own records. It cannot be decided, and is marked, except at a federate (open).
 
 **How it shows.** Two aircraft without labels fly 20 m apart, and each is seen by one radar. They become one track.
 
@@ -17,7 +17,10 @@ reports, so a vehicle that parked 9 km from the other stayed hidden. Without a c
 
 **The mark.** By default, the product refuses to guess: it shows both tracks, and only lists them. With `auto_merge`, a track whose ids only their motion has merged has `merge_uncertain` in the API, the streams,
 the history, the CSV picture, the exports and the Java client, and a note in the console and in TAK's remarks. An operator's merge of the same ids removes it. Each post derives it from the version's merges and addresses, so no
-format changes. A federate gets the track without its aliases, and without this mark.
+format changes. 
+
+**What remains.** A federate gets the track without its aliases, and so without this mark. The statement would need a flag, which the import could keep as it keeps `primaryId`. That was not tried.
+`FederatedExportTest.mergeByMotionCrossesWithItsMark` is expected to fail.
 
 **Test.** `DuplicateDetectorTest.mergeByMotionIsMarkedAsUncertainUntilAnOperatorConfirmsIt` runs both histories. It replaces the expected failure, which required the opposite of `tracksOfOneObjectAreCertain` for the same reports.
 `TrackFieldsApiTest` and `CotTrackFieldsTest` check the outputs.

@@ -21,7 +21,7 @@ minutes, which bounds how slow its clock is. `AlertEndingsTest.withdrawalCoversA
 an API client now gets `ambiguous_order` and can send the present time. `AlertEndingsTest.withdrawalOfAnUnknownClockIsRefusedIfALaterReportDependsOnThatClock` runs both histories.
 A withdrawal of a track with an alert is never refused, because it can be the cancellation.
 
-**What remains.** The owner still assumes the slow clock for a feed's sender without measurements, and for every CoT connection, which can relay several clocks. For reports from before a takeover, and up to
+**What remains.** The owner still assumes the slow clock for such a track, for a feed's sender without measurements, and for every CoT connection, which can relay several clocks. For reports from before a takeover, and up to
 5 s after it, it assumes a fast one.
 
 | Option for those | Result |
@@ -30,4 +30,4 @@ A withdrawal of a track with an alert is never refused, because it can be the ca
 | Keeping the track, with a mark | Rejected by reasoning. A slow TAK device's delete would return to it as a marked symbol. |
 | Storing the measurements in the shard | Not tried. It would decide only the takeover. |
 
-**Test.** `AlertEndingsTest.delayedWithdrawalOfAnUnknownClockLeavesALaterReport` is an expected failure.
+**Test.** `AlertEndingsTest` has an expected failure for a feed, for a track with an alert, and for a takeover.

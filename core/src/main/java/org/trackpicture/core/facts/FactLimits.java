@@ -120,7 +120,8 @@ public final class FactLimits {
             .thenComparing(
                 event ->
                     event.isAlert()
-                        ? !event.key().scope().trackId().isEmpty() && isNewestOfSource(event, events)
+                        ? !event.key().scope().trackId().isEmpty()
+                            && isNewestOfSource(event, events)
                         : event.key().type() == Event.Type.CANCELLATION
                             && event.key().kind() != null
                             && isNewestOfKind(event, events))

@@ -1,9 +1,9 @@
 package org.trackpicture.core.merge;
 
-import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.facts.MergedFacts;
 import org.trackpicture.core.facts.Scope;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 
 /** Turns a request for an alias into one for its primary. */

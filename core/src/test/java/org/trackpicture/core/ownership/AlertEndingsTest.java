@@ -132,6 +132,30 @@ class AlertEndingsTest extends SequencedTrack {
     assertThat(getAttributes().isWithdrawn()).as("is withdrawn").isFalse();
   }
 
+  @Test
+  @ExpectedFailure(bug = "removal-covers-later-report", message = "is dropped")
+  void delayedDropOfAnUnknownClockLeavesALaterReportOfATrackWithAnAlert() {
+    setClusterTime(0);
+    submitRequest(createAlert(0, "other").withQuality(Quality.NONE.withUndated()));
+    reportAt(1, 13);
+
+    withdrawAt(14, Receipt.Channel.API, 10, true);
+
+    assertThat(getState().dropped()).as("is dropped").isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "removal-covers-later-report", message = "is dropped")
+  void delayedDropLeavesALaterReportFromBeforeATakeover() {
+    reportAt(0, 13);
+    takeOverAtStandby();
+    setClusterTime(14);
+
+    submitRequest(createDrop(10));
+
+    assertThat(getState().dropped()).as("is dropped").isFalse();
+  }
+
   private void reportAt(int... times) {
     for (int seconds : times) {
       setClusterTime(seconds);

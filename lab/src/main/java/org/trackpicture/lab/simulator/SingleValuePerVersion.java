@@ -81,13 +81,19 @@ final class SingleValuePerVersion implements Invariant {
   private boolean repeatsRemovedRequest(Request request, TrackFacts facts) {
     TrackFacts stated = RequestFacts.createFacts(request, settings);
     if (!stated.events().isEmpty())
-      return stated.events().get(0).getStatedAtMillis() <= facts.getLastRemovalMillis()
-          && facts.events().stream()
-              .filter(Event::isAlert)
-              .anyMatch(
-                  alert -> alert.getStatedAtMillis() >= stated.events().get(0).getStatedAtMillis());
+      return stated.events().stream()
+          .filter(copy -> copy.getStatedAtMillis() <= facts.getLastRemovalMillis())
+          .anyMatch(copy -> facts.events().stream().anyMatch(held -> standsFor(held, copy)));
     long time = settings.precision().toTime(stated.getLastReportMillis());
     return time <= settings.precision().toTime(facts.getDroppedAtMillis(Scope.OWN));
+  }
+
+  /** A version carries only each source's newest alert of a kind. */
+  private static boolean standsFor(Event held, Event alert) {
+    return held.isAlert()
+        && held.key().kind() == alert.key().kind()
+        && held.sources().containsAll(alert.sources())
+        && held.getStatedAtMillis() >= alert.getStatedAtMillis();
   }
 
   private static Request.@Nullable Report findReport(Request request) {

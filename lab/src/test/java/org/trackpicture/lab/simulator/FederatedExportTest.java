@@ -9,10 +9,12 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Federate;
+import org.trackpicture.core.facts.MergeChecks;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Markings;
@@ -22,6 +24,7 @@ import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** No value leaves without its markings, and none of a third cluster. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -37,6 +40,25 @@ class FederatedExportTest extends FederatedClusters {
     cancelAlert(alpha, "p", AlertKind.EMERGENCY);
 
     waitUntil(() -> Markings.fromAttributes(getAttributes(bravo, "alpha:p")).isExercise());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "motion-merges-close-objects", message = "mark of the import")
+  void mergeByMotionCrossesWithItsMark() {
+    connectClusters(TrackFilter.ALL);
+    saveReport(alpha, "p", "east", 0, FRIEND, Quality.NONE);
+    saveReport(alpha, "q", "west", 0, FRIEND, Quality.NONE);
+    waitUntil(() -> isShown(bravo, "alpha:p") && isShown(bravo, "alpha:q"));
+
+    saveRequest(alpha, Request.Merge.createAutomatic("q", "p", scheduler.getTrueWallMillis()));
+    waitUntil(() -> !isShown(bravo, "alpha:q"));
+
+    assertThat(isMergeUncertain(getAttributes(alpha, "p"))).isTrue();
+    assertThat(isMergeUncertain(getAttributes(bravo, "alpha:p"))).as("mark of the import").isTrue();
+  }
+
+  private static boolean isMergeUncertain(Attributes attributes) {
+    return MergeChecks.hasUncertainMerge(attributes.facts().explicitFacts());
   }
 
   @Test

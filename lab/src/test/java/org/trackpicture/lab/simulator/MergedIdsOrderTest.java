@@ -2,41 +2,23 @@ package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.trackpicture.core.facts.Amendments;
-import org.trackpicture.core.facts.Claim;
 import org.trackpicture.core.facts.RequestFacts;
-import org.trackpicture.core.facts.Scope;
-import org.trackpicture.core.facts.SourceFacts;
-import org.trackpicture.core.facts.TrackFacts;
-import org.trackpicture.core.track.Accuracy;
-import org.trackpicture.core.track.Affiliation;
-import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
-import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Decisions;
-import org.trackpicture.core.track.Description;
-import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
-import org.trackpicture.core.track.Markings;
-import org.trackpicture.core.track.Observation;
-import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
-/** Requests that arrive late, again or during the steps of a merge concern the ids of their time. */
+/**
+ * Requests that arrive late, again or during the steps of a merge concern the ids of their time.
+ */
 class MergedIdsOrderTest extends MergedIds {
   @Test
   void dropThatWasDecidedBeforeAMergeLeavesThePrimary() {
@@ -373,7 +355,9 @@ class MergedIdsOrderTest extends MergedIds {
 
     submitRequest(first);
 
-    assertThat(getAttributes(aliasId).alerts()).singleElement().matches(alert -> !alert.isOrderUncertain());
+    assertThat(getAttributes(aliasId).alerts())
+        .singleElement()
+        .matches(alert -> !alert.isOrderUncertain());
   }
 
   @Test
@@ -386,6 +370,8 @@ class MergedIdsOrderTest extends MergedIds {
 
     submitRequest(first);
 
-    assertThat(getAttributes(primaryId).alerts()).singleElement().matches(alert -> !alert.isOrderUncertain());
+    assertThat(getAttributes(primaryId).alerts())
+        .singleElement()
+        .matches(alert -> !alert.isOrderUncertain());
   }
 }
