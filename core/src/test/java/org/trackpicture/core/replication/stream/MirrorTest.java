@@ -117,6 +117,7 @@ class MirrorTest {
     cluster.cutPaths.clear();
     cluster.runFor(5_000);
 
+    assertThat(secondBackup.getCount("picture_mirrors_donated")).isEqualTo(1);
     assertThat(backup.getCount("picture_mirrors_donated")).isZero();
   }
 
