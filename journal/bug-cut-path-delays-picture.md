@@ -1,6 +1,6 @@
 # A cut path or a change of addresses delays the picture (R40)
 
-K66 and K55. Found by the project's own fault tests, and reproduced by an independent check of a record. Cut paths are fixed.
+K66 and K55. Found by the project's own fault tests, and reproduced by an independent check of a record. Cut paths are fixed in part.
 Simultaneous changes of address remain open, and [a relay that only sends](bug-relay-failure-delays-radio.md) is fixed.
 
 **How it showed.** Between geostationary posts, one cut path delayed updates by up to 6.6 s, and an owner's cut from both standbys by up to 6.8 s on real posts.
@@ -44,6 +44,9 @@ Delivering the commits was not enough: the late posts were members, and the gran
 - **Two posts that move** receive nothing for 0.9 s. Their peers learn of the loss only from an acknowledgement after the outage, so the lag is at least 0.9 + 2 × 0.6 = 2.1 s.
   Four seeds have 2.2 to 2.6 s, and 0.6 s more from the sync; the longer ones need a second round of retransmissions. A blind retransmission to a peer that reports silence would meet the bound only for
   outages of about this length, and was not built. `LagLimitTest.twoPostsWithALongDelayChangeAddresses` is an expected failure.
+- **An owner's cut from both standbys** had 1.9 to 2.3 s from the sync in six later episodes on real posts. Twelve simulated seeds with a cut of 8 s have 1.5 to 2.5 s, and nine exceed 2 s. At `e5f7b870` nine did too, with up to 3.0 s.
+  In eight of the nine, the late updates are those saved 1 to 2 s after the cut has *ended*, when the shards that I looked at were changing their epoch. The earlier tests never end their cut. The cause was not traced, and no fix was tried.
+  `CutOwnerLagTest` is an expected failure.
 - **A cut during the addition of a member** adds a hop to the one that the gate costs. Of 16 runs with seven posts, one had 2.02 s from the sync.
 
 ## An owner without both standbys stalled
