@@ -20,7 +20,7 @@ Only fast posts send them: between radios they lengthened a takeover to 5.05 s i
 R37 and R57: [the change of relay](time-relay.md) now takes less of the link, and [a partition](retained-stream.md) no longer costs the dictionary. The run
 of R57 was not traced again.
 
-The 20 s of `double-loss` were those of a radio that [had lost every mirror](bug-radio-loses-every-mirror.md). Its p99 is now 4.5 to 6.5 s.
+The 20 s of `double-loss` were those of a radio that [had lost every mirror](bug-radio-loses-every-mirror.md). The p99 is now 2.8 to 6.5 s in five runs, and 23 s in a sixth.
 
 **Still open.** A full link has no room for repairs, and drains the backlog of a relay's loss slowly. Lanes, and repairs that displace
 data, were built earlier and rejected (`experiments/radio-loss/`). `lag_ms` states the delay.

@@ -1,6 +1,6 @@
 # Two losses left a radio without any mirror
 
-Part of [busy-radio-lags](bug-busy-radio-lags.md). Found by a trace of `double-loss` on 24 real posts. Fixed.
+Part of [busy-radio-lags](bug-busy-radio-lags.md). Found by a trace of `double-loss` on 24 real posts. Partly fixed: one of six later runs still had it.
 
 **How it showed.** In each of three runs, one radio started a new stream, and was 24 to 32 s behind. [The figures](time-after-faults.md#double-loss-traced) are those of the first column.
 
@@ -21,4 +21,13 @@ The first, second, fifth and sixth fixes alone gave the table's second column. T
 
 **Cost.** A former relay holds its state for 30 s, unless it becomes a backup. A transfer can take a busy uplink beyond 80%. The fast posts' p99 in `double-loss` is unchanged; `brigade` and `field` were not run.
 
-**Tests.** `MirrorTest.formerRelayContinuesWhenItsSuccessorIsLost`, `distantPostReplacesANearSecondBackup` and `replacedBackupCancelsItsTransfer`. No test covers the 15% or the 4 s.
+**Tests.** `MirrorTest.formerRelayContinuesWhenItsSuccessorIsLost`, `distantPostReplacesANearSecondBackup` and `replacedBackupCancelsItsTransfer`.
+`newRelayWaitsThreeSecondsForTheSurvivingBackup` and `PacingTest.backgroundTransferKeepsATenthOfAFullUplink` cover the two limits.
+
+## Still open
+
+With seed 56202, a radio replaced its ready first backup at 96 s, to follow the ranking. Its second backup was killed at 102 s, and had been the donor. At 135 s the radio replaced the first backup again.
+Neither new backup had a mirror when the relay was killed at 177 s. The trace lacks the transfers' progress; the only possible donor was the near relay, and 15% of its link carry a mirror in 30 to 55 s.
+
+I did not try the two obvious changes. A ready backup could stay until its replacement is ready, which needs a third name in `SetBackups`. And a relay without any mirror could serve the distant backup first, which then
+becomes the donor.

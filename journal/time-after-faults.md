@@ -66,3 +66,15 @@ The release was not run beside these. The two violations were [stalls of radios'
 
 **The targets of 4 and 2 s are still missed.** The duration of 150 s doubles the faults' share of the p99. In the last column, the worst radio had just fallen back to its geostationary backup, and had changes over 4 s old for 3 to 10 s
 of the run. [That case](time-relay.md#what-stands-in-the-way) lacks the spare capacity to drain two gaps.
+
+**New seeds show that a new stream has become rarer, but still occurs.** These are the same changes at `fc8f821b`.
+
+| | 56201 | 56202 | 56203 |
+| --- | --- | --- | --- |
+| Radios with a new stream after a fault | 0 | 1 | 0 |
+| The worst radio's saved-to-shown p99; maximum, s | **5.1**; 7.8 | **23.0**; 33.9 | 2.8; 4.2 |
+| Watched tracks, p99 | **2.3** | **7.5** | 1.7 |
+| Submit to shown at the worst fast post, p99 | 2.4 | 2.0 | 1.7 |
+| Longest stall since a loss; violations | 3.3; 0 | 2.9; 0 | 1.9; 0 |
+
+[The bug's entry](bug-radio-loses-every-mirror.md#still-open) has the history of that radio.
