@@ -41,4 +41,5 @@ Charging all of them in advance, with 80 MiB as the fixed part, was tried first.
 The shares are computed, not measured at run time, so that a refusal does not depend on the collector. They assume a member of every shard, whose tracks have all changed. The copies of a shard during a
 transfer and the collector's headroom have no share. If every share is full at once, they add up to 95% of 1 GiB, and to all of 256 MiB.
 
-`FullHeapIT` fills a heap of 256 MiB with tracks of three sources, and one post's retry table and contacts while it is cut off. It adds history reads and searches, kills and restarts a post, and changes every track's values.
+`FullHeapIT` fills a heap of 256 MiB with tracks of three sources, and one post's retry table and contacts while it is cut off. It adds history reads and searches, kills and restarts a post, and submits a further value for every track, which can be refused.
+An independent review (RW14) found that it passed if every change was refused. A changed label of 4,000 tracks with one source must now be saved. Where sources then disagree, a change takes capacity.

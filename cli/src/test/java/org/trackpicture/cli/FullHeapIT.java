@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +32,9 @@ class FullHeapIT {
   private static final List<String> POST_NAMES = List.of("kestrel", "osprey", "merlin");
   private static final List<String> ROLES = List.of("sensor", "operator", "admin");
   private static final int BATCH_SIZE = 2_000;
+
+  /** A full picture must save a changed label of these tracks, because each has only one source. */
+  private static final List<Integer> SINGLE_SOURCE_BLOCKS = List.of(-1, -2);
 
   private final AtomicInteger batchCount = new AtomicInteger();
   private final AtomicInteger fullCount = new AtomicInteger();
@@ -51,6 +56,7 @@ class FullHeapIT {
       addFeed("kestrel", feedPort);
       cluster.runRelease("admin bootstrap");
       cluster.waitUntilReady(POST_NAMES);
+      saveSingleSourceLabels("LLLLLLLL");
       for (String name : POST_NAMES) {
         repeatTask(executor, 10, () -> submitBatch(name));
       }
@@ -94,16 +100,17 @@ class FullHeapIT {
                       .valueStream()
                       .allMatch(shard -> shard.path("standbys").size() == 2));
 
+      saveSingleSourceLabels("MMMMMMMM");
+      // A further value can be refused, so this counts the blocks that got their results.
       AtomicInteger changeCount = new AtomicInteger();
       repeatTask(
           executor,
           10,
-          () ->
-              submitBlock(
-                  "sensor",
-                  "osprey",
-                  changeCount.getAndIncrement(),
-                  ",\"marking\":\"RESTRICTED\",\"label\":\"M"));
+          () -> {
+            submitBlock(
+                "sensor", "osprey", changeCount.get(), ",\"marking\":\"RESTRICTED\",\"label\":\"M");
+            return changeCount.incrementAndGet();
+          });
       createWait()
           .atMost(Duration.ofMinutes(3))
           .failFast(() -> assertRunning(archive, POST_NAMES))
@@ -144,6 +151,21 @@ class FullHeapIT {
         ",\"cot_type\":\"a-f-G\",\"team\":\"Cyan\",\"label\":\""
             + "L".repeat(block % 5 == 0 ? 120 : 8);
     return submitBlock(ROLES.get((batch + block) % ROLES.size()), name, block, members);
+  }
+
+  /** Repeats each block until every one of its tracks has had a {@code saved} result. */
+  private void saveSingleSourceLabels(String labelPrefix) {
+    String members = ",\"cot_type\":\"a-f-G\",\"team\":\"Cyan\",\"label\":\"" + labelPrefix;
+    for (int block : SINGLE_SOURCE_BLOCKS) {
+      Set<String> savedIds = new HashSet<>();
+      waitUntil(
+          () -> {
+            submitBlock("sensor", "osprey", block, members).stream()
+                .filter(result -> result.path("status").asText().equals("saved"))
+                .forEach(result -> savedIds.add(result.path("track_id").asText()));
+            assertThat(savedIds.size()).as("saved tracks of block %d", block).isEqualTo(BATCH_SIZE);
+          });
+    }
   }
 
   /** {@code members} end within a label, which each track's number completes. */
