@@ -47,6 +47,8 @@ class RunbookIT {
     assertThat(commandsByHeading.get("First boot"))
         .containsExactly("admin bootstrap --cluster brigade");
     assertThat(commandsByHeading.get("federate_lost")).containsExactly("admin federate");
+    assertThat(commandsByHeading.get("protocol_mismatch"))
+        .containsExactly("admin set-aside-data NAME");
     assertThat(commandsByHeading)
         .containsOnlyKeys(
             "Install",
@@ -62,6 +64,7 @@ class RunbookIT {
             "pair_unreachable",
             "retired",
             "certificate_expiring",
+            "protocol_mismatch",
             "source_throttled",
             "history_mismatch",
             "federate_lost",

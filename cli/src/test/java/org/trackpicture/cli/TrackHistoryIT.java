@@ -142,7 +142,7 @@ class TrackHistoryIT {
     assertThat(rows).hasSize(1 + versionCount);
     assertThat(rows.get(versionCount))
         .contains(",0.0001,", "\"'=A<&\"\"B\"")
-        .matches(".*Z,true,false,false,false,{5}\"\\[\"\"label\"\"]\",[^,]+Z,{7}[^,]+Z,,");
+        .matches(".*Z,true,false,false,false,{5}\"\\[\"\"label\"\"]\",[^,]+Z,{7}[^,]+Z,,,");
     assertThat(archive.runCommand("export --post kestrel out.csv").output())
         .contains("already exists");
 
