@@ -170,6 +170,7 @@ export type StreamMessage =
   | ({ type: "local" } & LocalContact)
   | { type: "local_end"; track_id: string }
   | { type: "local_synced" }
+  | { type: "merge"; track_id: string; merged_into: string }
   | { type: "error"; detail: string };
 
 export interface PostAddress {

@@ -160,7 +160,7 @@ export class StreamConnection {
       this.health.phase = message.unconfirmed ? "unconfirmed" : "live";
       this.health.hasFailed = this.health.isTransferring = false;
       this.transferTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
-    } else {
+    } else if (message.type === "status") {
       this.health.status = message;
       const previousId = this.historyId;
       this.historyId = message.history_id ?? previousId;
