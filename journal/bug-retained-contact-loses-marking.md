@@ -13,6 +13,8 @@ exercise only if each alert's source says so.
 The first version of that rule read only the conflicts and the shown alerts. An independent test of it found that a source without the field, such as a
 transponder's feed, has no conflict, and that a simulated alert can hide a real one of its kind (OU4). The rule now reads the claims behind every live alert.
 An operator's entry without the field keeps its track's value. One source that raises an alert and then calls itself simulated is believed.
+That version showed every imported alert of an exercise as real, because such an alert names its source at the origin and the claim only its federate.
+The script of FE12 found it. `FederatedExportTest.manualEntryForAnImportKeepsItsExerciseAndMarkingInAThirdCluster` now checks the output's mark too.
 
 **Tests.** "a retained contact keeps its marking" in `local-layer.test.ts`, and `TrackFieldsApiTest.alertOf*`.
 

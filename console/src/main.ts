@@ -3,8 +3,9 @@ import { ConsoleApplication } from "./console-application";
 import { getElement, showFatalError } from "./ui/dom";
 import { signIn, takeTokenFromUrl } from "./ui/sign-in";
 
-addEventListener("hashchange", () => {
-  if (takeTokenFromUrl()) location.reload();
+// A delayed update of the URL can replace the fragment before this event is handled.
+addEventListener("hashchange", (event) => {
+  if (takeTokenFromUrl(new URL(event.newURL).hash)) location.reload();
 });
 // An uncaught error can stop the picture, which must never look live.
 addEventListener("error", (event) => {

@@ -15,8 +15,8 @@ const storedToken = new StoredValue<string>("token");
 const storedSignOutMessage = new StoredValue<string>("sign-out-message");
 
 /** Moves a token from the URL's fragment to session storage. An empty one signs out. Returns whether there was one. */
-export function takeTokenFromUrl(): boolean {
-  const parameters = new URLSearchParams(location.hash.slice(1));
+export function takeTokenFromUrl(fragment = location.hash): boolean {
+  const parameters = new URLSearchParams(fragment.slice(1));
   const token = parameters.get("token");
   if (token === null) return false;
   storedToken.writeValue(token || null);

@@ -102,6 +102,19 @@ test("one officer's acknowledgement does not hide a lost post from the next", as
   await banner.waitFor();
 });
 
+test("a token in the fragment signs in although the console updates its URL at once", async () => {
+  const token = await fixture.cluster.issueToken("relief-officer", "operator");
+  const view = await fixture.openConsole("osprey", "");
+  const request = view.page.waitForRequest(
+    (sent) => sent.headers().authorization === `Bearer ${token}`,
+  );
+  await view.page.evaluate((fragment) => {
+    location.hash = fragment;
+    history.replaceState(null, "", "#cluster=1");
+  }, `token=${token}`);
+  assert.equal((await (await request).response())?.status(), 200);
+});
+
 test("the banner of a local contact does not start at the time of its sighting", async (context) => {
   const { cluster } = fixture;
   const view = await fixture.openConsole("osprey", "");

@@ -149,13 +149,20 @@ public record Markings(List<String> markings, boolean isExercise) {
       String sourceName, TrackFacts facts, Attributes attributes) {
     List<Object> values =
         facts.sources().stream()
-            .filter(source -> Scope.getSourceName(source.source()).equals(sourceName))
+            .filter(source -> isSourceOf(source, sourceName))
             .map(source -> source.findValue(Field.EXERCISE))
             .filter(Objects::nonNull)
             .toList();
     return values.isEmpty()
-        ? sourceName.equals(TrackFacts.MANUAL_ENTRY) && attributes.isExercise()
+        ? sourceName.endsWith(TrackFacts.MANUAL_ENTRY) && attributes.isExercise()
         : !values.contains(false);
+  }
+
+  /** An imported alert names its federate, a slash and the source at its origin. */
+  private static boolean isSourceOf(SourceFacts source, String alertSourceName) {
+    String name = Scope.getSourceName(source.source());
+    return alertSourceName.equals(name)
+        || (source.scope().isFederated() && alertSourceName.startsWith(name + "/"));
   }
 
   /** Returns the source of the position if its id has ended since, as a reused alias's has. */

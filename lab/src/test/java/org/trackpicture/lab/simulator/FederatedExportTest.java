@@ -397,6 +397,7 @@ class FederatedExportTest extends FederatedClusters {
 
     waitUntil(() -> showsAlert(charlie, "icao:1"));
     assertThat(getAttributes(charlie, "icao:1").isExercise()).isTrue();
+    assertThat(Markings.fromAttributes(getAttributes(charlie, "icao:1")).isExercise()).isTrue();
     assertThat(getAttributes(charlie, "icao:1").values().getValue(Field.MARKING))
         .isEqualTo("releasable");
   }
