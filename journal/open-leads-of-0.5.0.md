@@ -5,8 +5,7 @@ None has a test or a line in the README yet. A test saw each once, or it was rea
 
 ## Could lose data or give a wrong answer
 
-- At `7bab56bf`, `lab simulate --federation --seed 570028` counts a malformed message, and `--liveness --seed 570291` stalls a shard for over 5 s in a site's outage. Both repeat by their seeds, and neither is traced.
-- A record at that commit had one radio update that its checker took for unsaved, one remaining contact that was not later than its track, and two differences from a model with an outdated rule. None is traced.
+- A record at `7bab56bf` had one radio update that its checker took for unsaved, one remaining contact that was not later than its track, and two differences from a model with an outdated rule. None is traced.
 - After a saved `new_track` of a primary, a merge of its former alias was redirected, and merged the new object.
 - A late `new_track` erases an amendment, and ends a merge, that were decided after its observation. A late SECRET one on a merged primary once left its label UNCLASSIFIED.
 - A track that only an alert keeps live shows the label and the squawk that an earlier drop had ended.

@@ -32,6 +32,7 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Two federated clusters on satellite links. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -46,6 +47,12 @@ class FederationTest extends FederatedClusters {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void randomFaultsBreakNoInvariant(long seed) {
     assertThat(FederationSimulation.runSeed(seed, null).failure()).isNull();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "federated-malformed-message", message = "picture_malformed_messages")
+  void noPostCountsAMalformedMessage() {
+    assertThat(FederationSimulation.runSeed(570_028, null).failure()).isNull();
   }
 
   @Test

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.testing.ExpectedFailure;
 
 final class LivenessTest {
   private static final int SEED_COUNT = 8;
@@ -33,6 +34,12 @@ final class LivenessTest {
   @ValueSource(longs = {0, 1, 2, 3, 4, 70, 86, 120})
   void everyShardKeepsSavingWithASiteAndBackupBearers(long seed) {
     assertThat(SiteSimulation.runSeed(seed, null).failure()).isNull();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "jammed-site-stalls", message = "saved no report of a healthy post")
+  void everyShardKeepsSavingInASitesOutageWithJams() {
+    assertThat(SiteSimulation.runSeed(570_291, null).failure()).isNull();
   }
 
   @Test
